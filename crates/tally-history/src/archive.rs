@@ -19,6 +19,8 @@ pub struct Archive {
     pub(crate) counted_bids: HashSet<ItemId>,
     /// The shares that were combined, by chunk.
     pub(crate) shares: BTreeMap<u32, Vec<(NodeId, ShareSummary)>>,
+    /// Whether a plaintext check proves the result in place of those.
+    pub(crate) has_plaintext_check: bool,
     pub(crate) result: Option<Arc<PublishedResult>>,
     /// Why the audit fails.
     pub(crate) audit_error: Option<String>,
@@ -52,6 +54,8 @@ impl Archive {
                         .extend(items.filter_map(|(id, item)| item.as_ref().and(Some(id))));
                 }
                 Entry::Record(record) => {
+                    self.has_plaintext_check |=
+                        matches!(record.statement.body, RecordBody::CheckShares { .. });
                     if let RecordBody::Shares { chunk, shares } = &record.statement.body {
                         let manifest =
                             manifest.as_ref().context("it has shares but no manifest")?;

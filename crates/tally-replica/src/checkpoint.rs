@@ -37,6 +37,9 @@ pub(crate) struct Checkpointer {
     /// The archive up to the result. It is stored, so that a restarted node serves it without a
     /// quorum. The whole one replaces it when the round ends.
     pub plan: Option<Arc<ArchivePlan>>,
+    /// Whether `plan` lists a plaintext check, since share sets are overdue. It is then not stored,
+    /// and is replaced if they arrive before the claims are closed.
+    is_provisional: bool,
     /// The statement to sign when the write of the whole plan is synced.
     unsigned: Option<(Checkpoint, WriteTicket)>,
     is_planned: bool,
@@ -116,25 +119,28 @@ impl Checkpointer {
             records: ledger.get_transcript(),
             ..ArchivePlan::default()
         };
-        if let (None, Some(result)) = (&self.plan, &decryption.result)
-            && decryption.is_finished()
-        {
-            let plan = ArchivePlan {
-                bids: shard.list_accepted_batches(ItemKind::Bid),
-                shares: decryption.get_share_records(),
-                result: Some(result.clone()),
-                ..create_plan()
-            };
+        let create_result_plan = |shares| ArchivePlan {
+            bids: shard.list_accepted_batches(ItemKind::Bid),
+            shares,
+            result: decryption.result.clone(),
+            ..create_plan()
+        };
+        let awaits_share_sets = self.plan.is_none() || self.is_provisional && !self.is_planned;
+        if awaits_share_sets && decryption.is_finished() {
+            let plan = create_result_plan(decryption.get_share_records());
             self.store_result(context, &plan);
-            self.plan = Some(Arc::new(plan));
+            (self.plan, self.is_provisional) = (Some(Arc::new(plan)), false);
         } else if let (None, Some(result)) = (&self.result, &decryption.result) {
-            // The shares of the chunks that peers decrypted are not verified yet.
+            // The share sets are not verified yet.
             let plan = ArchivePlan {
                 result: Some(result.clone()),
                 records: Vec::new(),
                 ..create_plan()
             };
             self.store_result(context, &plan);
+        } else if let (None, Some(records)) = (&self.plan, decryption.get_check_records()) {
+            let plan = create_result_plan(records.to_vec());
+            (self.plan, self.is_provisional) = (Some(Arc::new(plan)), true);
         }
         match (ledger.stage, &self.plan) {
             _ if self.is_planned => {}

@@ -66,8 +66,8 @@ pub use host::{
 };
 pub use job::{Job, JobOutput};
 pub use message::{
-    Acknowledgement, ChunkReport, Deadline, DowntimeReport, Envelope, Heartbeat, Message,
-    MonotonicTime, Offer, UptimeReport,
+    Acknowledgement, Deadline, DowntimeReport, Envelope, Heartbeat, Message, MonotonicTime, Offer,
+    UptimeReport,
 };
 pub use replica::Replica;
 pub use resolver::Resolver;

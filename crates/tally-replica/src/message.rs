@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_crypto::PointBytes;
-use tally_crypto::bid::{ReportedPlaintext, Solution, Trail};
-use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned, hash};
+use tally_crypto::bid::{Solution, Trail};
+use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use tally_protocol::{
-    Certificate, Checkpoint, Digest, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus,
-    Signature, Signed, Statement, Timestamp,
+    Certificate, Checkpoint, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus, Signature,
+    Signed, Statement, Timestamp,
 };
 
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
@@ -21,23 +21,6 @@ pub struct Deadline {
     pub kind: ItemKind,
     /// When.
     pub time: Timestamp,
-}
-
-/// "These records of shares are valid, and decrypt this chunk to this plaintext."
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ChunkReport {
-    /// The index of the chunk in the closed set.
-    pub chunk: u32,
-    /// A quorum's records.
-    pub records: Vec<BatchId>,
-    /// The plaintext.
-    pub plaintext: Arc<ReportedPlaintext>,
-}
-
-impl ChunkReport {
-    pub(crate) fn hash_plaintext(&self) -> Digest {
-        hash("tally v3 chunk report", &self.plaintext)
-    }
 }
 
 /// "These batches are on my disk, and I heard of them in time or 7 nodes have acknowledged them."
@@ -200,12 +183,19 @@ pub enum Message {
     BackfillReply(Vec<u8>),
     /// See [`Offer`].
     Offer(Offer),
-    /// See [`ChunkReport`].
-    ChunkReport(ChunkReport),
-    /// The sender's share set for the check of the reported plaintexts.
-    CheckShares(Vec<u8>),
+    /// The sender's share set of one chunk, for a node that combines it.
+    ChunkShares {
+        /// The index of the chunk in the closed set.
+        chunk: u32,
+        /// The shares and their proof.
+        shares: Arc<Vec<u8>>,
+    },
+    /// Asks for [`Message::ChunkShares`] of the chunk at this index, as soon as they are released.
+    GetShares(u32),
     /// See [`DowntimeReport`]. It is sent only in rounds of version 4 or later.
     Downtime(DowntimeReport),
+    /// The sender has released its share set of every chunk.
+    SharesReady,
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -242,7 +232,7 @@ impl Envelope {
             Message::Batch(_)
             | Message::RecoveryReport(_)
             | Message::Trails(_)
-            | Message::ChunkReport(_)
+            | Message::ChunkShares { .. }
             | Message::Outcomes { .. }
             | Message::BackfillReply(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,

@@ -85,8 +85,14 @@ pub(crate) enum Timer {
 
     /// Partial decryptions are drafted for the bids accepted so far.
     DecryptionDraft,
-    /// The check of reported plaintexts is overdue, and this node decrypts those chunks itself.
-    PlaintextCheck,
+    /// This node repeats that it has released its decryption shares.
+    SharesReady,
+    /// This node combines a chunk whose plaintext is overdue or may be wrong.
+    BackupCombiner,
+    /// This node's share sets are replicated, after the result or because it is overdue.
+    ShareReplication,
+    /// The wait for the share sets of a certified result ends, and the archive lists its check.
+    ShareSets,
     /// A certified round ends although some live nodes have not finished their archive.
     Linger,
 }

@@ -26,6 +26,8 @@ pub struct Report {
     pub result_count: u64,
     /// The number of their lanes that were withdrawn.
     pub withdrawn_lane_count: u64,
+    /// The number of distinct archives of honest nodes whose result only a plaintext check proves.
+    pub checked_archive_count: u64,
     /// The number of outage holds in the rounds' archives.
     pub held_close_count: u64,
     /// When the log of the first round had a quorum's statements that they hold key shares.

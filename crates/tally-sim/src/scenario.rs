@@ -33,7 +33,7 @@ pub struct Scenario {
     /// Whether the nodes cache no batch, and their quotas hold only a few.
     pub has_tight_limits: bool,
     /// Whether every element with a bid counts as hard, so that the nodes search for it together.
-    /// The nodes then also exchange reports in a round of one chunk.
+    /// A round of one chunk then also has a combiner and a plaintext check.
     pub has_shared_search: bool,
     /// Whether nodes that mutate a batch of submissions mostly sign it as its origin. Such batches
     /// multiply, so `max_origin_bytes` is then scaled to the rounds.

@@ -54,6 +54,11 @@ impl Decryption {
     }
 }
 
+/// Returns the bytes of a share set for `lane_count` totals of `element_count` elements.
+pub fn get_share_set_size(lane_count: usize, element_count: usize) -> usize {
+    (lane_count * element_count + 1 + 2 * DLEQ_FIELD_COUNT) * FIELD_SIZE
+}
+
 /// Computes one node's share set for a chunk, in constant time with respect to `key_share`.
 /// `context` must bind the closed set and the chunk index.
 ///
@@ -213,8 +218,8 @@ impl<'a> Chunk<'a> {
     /// Encodes the lane shares and the seed share.
     fn compute_shares(&self, key_share: &KeyShare) -> Vec<u8> {
         let dimensions = self.keys.dimensions;
-        let mut bytes =
-            Vec::with_capacity((self.count_shares() + 2 * DLEQ_FIELD_COUNT) * FIELD_SIZE);
+        let size = get_share_set_size(self.lane_bases.len(), dimensions.element_count);
+        let mut bytes = Vec::with_capacity(size);
         let bid_secrets = &key_share.secrets[..dimensions.element_count];
         let halved_secrets: Zeroizing<Vec<_>> =
             Zeroizing::new(bid_secrets.iter().map(Scalar::div_by_2).collect());

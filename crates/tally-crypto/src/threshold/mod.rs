@@ -35,7 +35,7 @@ pub use complaint::{Complaint, open_dealings, verify_complaint};
 pub use dealing::{Dealing, create_dealing};
 pub use decryption::{
     Decryption, EncodedTotal, MAX_CHUNK_LANES, create_decryption_shares, decrypt_totals,
-    verify_decryption_shares,
+    get_share_set_size, verify_decryption_shares,
 };
 pub use error::{MessageFault, ThresholdError};
 pub use helper_selection::choose_repair_helpers;

@@ -120,3 +120,22 @@ fn chunk_without_lanes_gives_the_seed() {
     let verdict = run_check(&round, &[&ReportedPlaintext::default()]);
     assert_eq!(verdict, Ok(decryption.seed));
 }
+
+#[test]
+fn report_is_implausible_if_it_calls_every_easy_element_hard() {
+    let is_plausible = |round: &Round, report: &ReportedPlaintext| {
+        let lanes = fold_chunk(round, report).unwrap().lanes;
+        lanes.iter().all(|lane| round.decoder.is_plausible(lane))
+    };
+    for candidate_limit in [0, 5, 50, 500, u64::MAX] {
+        let (round, decryption) = decrypt_round(candidate_limit);
+        assert!(is_plausible(
+            &round,
+            &round.decoder.report_lanes(&decryption.lanes)
+        ));
+    }
+    let ((round, decryption), (hard_round, _)) = (decrypt_round(u64::MAX), decrypt_round(0));
+    let inflated = hard_round.decoder.report_lanes(&decryption.lanes);
+    assert_eq!(run_check(&round, &[&inflated]), Ok(decryption.seed));
+    assert!(!is_plausible(&round, &inflated));
+}

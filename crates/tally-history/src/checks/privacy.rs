@@ -73,7 +73,9 @@ pub(super) fn check_share_order(run: &Run, check: &mut Check) {
 }
 
 /// Every share set on any disk is for the totals of the archive, whose shares the audit verifies,
-/// and covers as many lanes as have `min_bids` counted bids and are not withdrawn.
+/// and covers as many lanes as have `min_bids` counted bids and are not withdrawn. If the archive
+/// has only a plaintext check, a quorum's sets on the disks stand in for its shares. A chunk without
+/// such a quorum shows only its number of lanes.
 pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
     let Some(archive) = run.archive else { return };
     let min_bids = run.history.manifest.min_bids as usize;
@@ -87,6 +89,14 @@ pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
         .enumerate()
         .filter(|(index, steps)| steps.len() >= min_bids && !is_withdrawn(*index))
         .count();
+    let threshold = run.committee.threshold();
+    let mut quorums = archive.shares.clone();
+    for (record, summary) in list_shares(run).filter(|_| archive.has_plaintext_check) {
+        let quorum = quorums.entry(summary.chunk).or_default();
+        if quorum.len() < threshold && quorum.iter().all(|(node, _)| *node != record.signer) {
+            quorum.push((record.signer, summary));
+        }
+    }
     for (StoredRecord { signer, .. }, summary) in list_shares(run) {
         let ShareSummary {
             chunk,
@@ -96,9 +106,11 @@ pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
         let expected = open_lane_count
             .saturating_sub(chunk as usize * LANES_PER_CHUNK)
             .min(LANES_PER_CHUNK);
-        let quorum = archive.shares.get(&chunk);
         let is_same_set = fingerprint.is_some()
-            && fingerprint == quorum.and_then(|quorum| interpolate_fingerprint(quorum, *signer));
+            && quorums.get(&chunk).is_some_and(|quorum| {
+                archive.has_plaintext_check && quorum.len() < threshold
+                    || fingerprint == interpolate_fingerprint(quorum, *signer)
+            });
         check.add_case(lane_count == expected && is_same_set, || match lane_count == expected {
             true => format!("shares of node {signer} for chunk {chunk} are for other totals than the archive's"),
             false => format!("shares of node {signer} for chunk {chunk} cover {lane_count} lanes; expected {expected}"),

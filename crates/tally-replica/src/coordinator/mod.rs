@@ -158,13 +158,10 @@ impl Coordinator {
                 transport_key,
                 contribution,
             } => (self.repair).handle_contribution(peer, transport_key, contribution),
-            Message::Trails(trails) => self.decryption.search.handle_trails(context, peer, trails),
-            Message::Solutions(solutions) => {
-                self.decryption.search.handle_solutions(peer, solutions)
+            message => {
+                let round = self.ledger.round.as_deref();
+                (self.decryption).handle_message(context, round, peer, message)
             }
-            Message::ChunkReport(report) => self.decryption.add_report(context, peer, report),
-            Message::CheckShares(shares) => self.decryption.reports.add_check_shares(peer, shares),
-            _ => {}
         }
     }
 
@@ -273,7 +270,12 @@ impl Coordinator {
     }
 
     /// Decrypts, answers proposals, generates or repairs keys, and prepares the checkpoint.
-    pub fn perform_duties(&mut self, context: &mut Context, log: &Log, shard: &dyn ShardSource) {
+    pub fn perform_duties(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        shard: &dyn ShardSource,
+    ) {
         if log.is_ready() {
             self.decrypt_totals(context, log, shard);
         }
@@ -290,7 +292,7 @@ impl Coordinator {
         (self.checkpointer).prepare_checkpoint(context, &self.ledger, shard, &self.decryption);
     }
 
-    fn decrypt_totals(&mut self, context: &mut Context, log: &Log, shard: &dyn ShardSource) {
+    fn decrypt_totals(&mut self, context: &mut Context, log: &mut Log, shard: &dyn ShardSource) {
         let Self {
             ledger,
             secrets,
@@ -301,10 +303,10 @@ impl Coordinator {
             && !ledger.is_cancelled()
             && !decryption.is_finished()
         {
-            let peers = &log.peers;
+            let (peers, combiners) = (&log.peers, ledger.voiding.first_holders);
             let share =
                 (decryption.partial).produce_shares(context, peers, ledger, keys, shard, secrets);
-            decryption.decrypt_chunks(context, peers, round, keys, share);
+            decryption.decrypt_chunks(context, log, round, keys, combiners, share);
             let may_endorse = ledger.may_endorse_result(context.node);
             decryption.produce_result(context, round, &ledger.events, may_endorse);
             if decryption.has_decrypted(context.node) {

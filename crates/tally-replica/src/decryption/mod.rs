@@ -1,49 +1,63 @@
-//! Decrypts the totals of the closed set, chunk by chunk, and certifies the result
-//! (replication.md, section 6).
+//! Decrypts the totals of the closed set, and certifies the result (replication.md, section 6).
 //!
 //! Shares and endorsements prove themselves and any valid quorum of them gives the same result, so
-//! they are used as soon as they are synced. The log only makes sure that every node gets them.
+//! they are used without waiting for the log, which only makes sure that every node gets them.
 //!
-//! Each node first decrypts a part of the chunks, and takes the others from its peers' [`Reports`].
-//! It decrypts those too after the result, to find valid records for its archive.
+//! | Module | Step |
+//! |---|---|
+//! | `partial` | Sums the lanes, and creates this node's share sets |
+//! | `exchange`, `schedule` | Gets each chunk's sets to one combiner, or to a backup |
+//! | `combination` | Decrypts a chunk from a quorum's sets |
+//! | `plaintexts`, `check` | Takes the other chunks from their combiners, and proves them all at once |
+//! | `search` | Decodes the elements with very many bids |
+//!
+//! The sets are replicated after the result, and every node then verifies them for its archive. A
+//! round that is not *divided* starts with that step, and one whose check is overdue falls back to it.
 
+mod check;
+mod combination;
+mod exchange;
 mod partial;
-mod reports;
+mod plaintexts;
+mod schedule;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_crypto::Context as ShareContext;
-use tally_crypto::bid::{Decoder, LanePlaintext, ReportedPlaintext};
-use tally_crypto::threshold::{
-    self, EncodedTotal, KeyShare, PublicKeySet, ThresholdError, decrypt_totals,
-};
+use tally_crypto::bid::{Decoder, LanePlaintext};
+use tally_crypto::threshold::{KeyShare, PublicKeySet, get_share_set_size};
 use tally_protocol::{
-    ClosedSet, Digest, LANES_PER_CHUNK, LaneResult, Manifest, NodeId, NodeSet, PublishedResult,
-    Record, RecordBody, ResultSummary, RoundEvents, Signed, VerifiedRound,
+    ClosedSet, Digest, Format, LANES_PER_CHUNK, LaneResult, MAX_CHUNKS, NodeId, NodeSet,
+    PublishedResult, Record, RecordBody, ResultSummary, RoundEvents, Signed, VerifiedRound,
 };
 
+use self::check::{CheckInputs, CheckOutput, Checks};
+use self::combination::{Combination, Combined, Failure};
+use self::exchange::ShareExchange;
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
-use self::reports::{ReportOutput, Reports};
+use self::plaintexts::Plaintexts;
+use self::schedule::{Schedule, get_combiner_timeout, get_primary_combiner};
 use self::search::SharedSearch;
 use crate::context::Context;
 use crate::ledger::{Endorsements, FinalKeys};
+use crate::log::Log;
 use crate::mempool::Mempool;
-use crate::message::ChunkReport;
-use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{BatchId, BatchSource};
+use crate::{BatchId, Message};
 
-const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK);
-/// How long the workers stay free for the check of the reports.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this many of a combiner's timeouts without a finished job, a node replicates its sets.
+const FALLBACK_TIMEOUT_COUNT: u32 = 3;
+/// The pause between the result and the replication, in which the links carry the result to carriers.
+const REPLICATION_DELAY_PER_CHUNK: Duration = Duration::from_millis(20);
+/// After the result, the archive lists the check if no further chunk has been verified for this long.
+const SHARE_SET_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub(crate) enum DecryptionOutput {
     /// The outcome for the chunk at this index.
-    Chunk(usize, Result<(Plaintext, ReportedPlaintext), Failure>),
-    Report(ReportOutput),
+    Chunk(usize, Result<Combined, Failure>),
+    Check(CheckOutput),
 }
 
 /// What a job needs to decrypt totals.
@@ -51,49 +65,28 @@ pub(crate) enum DecryptionOutput {
 pub(crate) struct RoundKeys {
     key_set: Arc<PublicKeySet>,
     decoder: Arc<Decoder>,
-}
-
-/// The plaintext of a chunk, and the records that it was combined from.
-type Plaintext = (threshold::Decryption, Vec<BatchId>);
-
-pub(crate) enum Failure {
-    Unreadable(BatchId),
-    InvalidShares(Vec<(NodeId, BatchId)>),
-    Undecodable(ThresholdError),
-}
-
-#[derive(Default)]
-struct Chunk {
-    /// The synced records of shares that are not known to be invalid, in order of arrival.
-    candidates: Vec<(NodeId, BatchId)>,
-    plaintext: Option<Plaintext>,
-    is_running: bool,
-}
-
-impl Chunk {
-    /// Returns one candidate per node. A faulty node's come last but are not excluded: the others
-    /// may have finished with a valid record of it, and then erased their key shares.
-    fn choose_candidates(&self, faulty_nodes: NodeSet) -> Vec<(NodeId, BatchId)> {
-        let mut candidates = self.candidates.clone();
-        candidates.sort_by_key(|(node, _)| faulty_nodes.contains(*node));
-        let mut nodes = NodeSet::default();
-        candidates.retain(|(node, _)| nodes.insert(*node));
-        candidates
-    }
+    set: Arc<ClosedSet>,
 }
 
 #[derive(Default)]
 pub(crate) struct Decryption {
     pub partial: PartialDecryption,
     pub search: SharedSearch,
-    pub reports: Reports,
+    exchange: ShareExchange,
+    combination: Combination,
+    plaintexts: Plaintexts,
+    checks: Checks,
     keys: Option<RoundKeys>,
-    /// When this node starts to decrypt the chunks that have reports, if there is no result.
-    check_deadline: Option<Duration>,
+    /// The chunks whose share sets this node has requested.
+    requested_chunks: BTreeSet<usize>,
+    /// When a quorum was first known to have released its shares.
+    quorum_time: Option<Duration>,
+    /// When a job last decrypted or folded a chunk.
+    progress_time: Duration,
+    certificate_time: Option<Duration>,
+    are_share_sets_overdue: bool,
     /// Known once the search has started.
     seed: Option<Digest>,
-    chunks: BTreeMap<usize, Chunk>,
-    running_job_count: usize,
     pub faulty_nodes: NodeSet,
     /// What this node decrypted, until it is certified.
     own_result: Option<(ResultSummary, Vec<LaneResult>)>,
@@ -105,64 +98,73 @@ pub(crate) struct Decryption {
 impl Decryption {
     /// Takes an authentic, synced record.
     pub fn add_record(&mut self, context: &Context, id: BatchId, record: &Signed<Record>) {
+        let signer = record.signer;
         match &record.statement.body {
             RecordBody::Shares { chunk, .. } if (*chunk as usize) < MAX_CHUNKS => {
-                let index = *chunk as usize;
-                if record.signer == context.node {
-                    self.partial.released_chunks.insert(index);
+                if signer == context.node {
+                    self.partial.released_chunks.insert(*chunk as usize);
+                } else {
+                    self.exchange.ready_nodes.insert(signer);
                 }
-                let chunk = self.chunks.entry(index).or_default();
-                if !chunk.candidates.contains(&(record.signer, id)) {
-                    chunk.candidates.push((record.signer, id));
-                }
-                self.reports
-                    .adopt_plaintext(context, index, &chunk.candidates);
+                self.combination.add_record(*chunk as usize, signer, id);
+            }
+            RecordBody::Plaintext { chunk, plaintext } if (*chunk as usize) < MAX_CHUNKS => {
+                let faulty = (self.plaintexts).add_report(*chunk as usize, signer, id, plaintext);
+                self.add_faulty_nodes(faulty, "has reported a wrong plaintext");
+            }
+            RecordBody::CheckShares { plaintexts, .. } => {
+                self.checks.add_record(context, signer, id, plaintexts)
             }
             RecordBody::EndorseResult {
                 summary, signature, ..
             } if summary.round == context.round => {
                 self.endorsements
-                    .add(context.committee(), record.signer, summary, *signature);
+                    .add(context.committee(), signer, summary, *signature);
             }
             _ => {}
         }
     }
 
-    pub fn add_report(&mut self, context: &Context, peer: NodeId, report: ChunkReport) {
-        let index = report.chunk as usize;
-        self.reports.add_report(context, peer, report);
-        if let Some(chunk) = self.chunks.get(&index) {
-            self.reports
-                .adopt_plaintext(context, index, &chunk.candidates);
+    /// Handles a `message` about decryption, and ignores any other. `round` is the certified round.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        round: Option<&VerifiedRound>,
+        peer: NodeId,
+        message: Message,
+    ) {
+        match message {
+            Message::Trails(trails) => self.search.handle_trails(context, peer, trails),
+            Message::Solutions(solutions) => self.search.handle_solutions(peer, solutions),
+            Message::SharesReady => _ = self.exchange.ready_nodes.insert(peer),
+            Message::GetShares(chunk) => self.exchange.add_request(peer, chunk as usize),
+            // A peer can fill only as much memory as its sets of the largest closed set take.
+            Message::ChunkShares { chunk, shares }
+                if let Some(round) = round.filter(|_| self.seed.is_none())
+                    && chunk as usize <= round.manifest().lanes.len() / LANES_PER_CHUNK
+                    && shares.len()
+                        <= get_share_set_size(LANES_PER_CHUNK, round.layout().element_count()) =>
+            {
+                self.combination.add_message(chunk as usize, peer, shares)
+            }
+            _ => {}
         }
-        self.record_false_reporters(index);
     }
 
-    fn record_false_reporters(&mut self, index: usize) {
-        for node in self.reports.find_false_reporters(index) {
+    fn add_faulty_nodes(&mut self, nodes: impl IntoIterator<Item = NodeId>, fault: &str) {
+        for node in nodes {
             if self.faulty_nodes.insert(node) {
-                tracing::warn!(%node, chunk = index, "a peer has reported a wrong plaintext");
+                tracing::warn!(%node, "a peer {fault}");
             }
         }
     }
 
-    /// Returns whether the result is certified, and this node has decrypted every chunk itself.
+    /// Returns whether the result is certified, and this node has verified share records of every chunk.
     pub fn is_finished(&self) -> bool {
-        self.result.is_some() && self.list_own_plaintexts().is_some()
-    }
-
-    /// Returns the plaintexts of the closed set, once this node has decrypted every chunk itself.
-    fn list_own_plaintexts(&self) -> Option<impl Iterator<Item = &threshold::Decryption>> {
-        let chunk_count = self.partial.closed_set()?.chunks.len();
-        let plaintexts = (self.chunks.range(..chunk_count))
-            .filter_map(|(_, chunk)| Some(&chunk.plaintext.as_ref()?.0));
-        (plaintexts.clone().count() == chunk_count).then_some(plaintexts)
-    }
-
-    /// Returns whether the closed set has enough chunks for the nodes to exchange reports.
-    fn is_divided(&self, context: &Context) -> bool {
-        let min_chunk_count = context.limits().search.min_divided_chunk_count;
-        (self.partial.closed_set()).is_some_and(|set| set.chunks.len() >= min_chunk_count)
+        let has_every_chunk = |keys: &RoundKeys| {
+            (self.combination.list_verified_chunks(keys.set.chunks.len())).is_some()
+        };
+        self.result.is_some() && self.keys.as_ref().is_some_and(has_every_chunk)
     }
 
     /// Returns whether this node, which is `node`, has decrypted the totals in this run or an earlier one.
@@ -172,23 +174,25 @@ impl Decryption {
             || self.endorsements.signers().contains(node)
     }
 
-    /// Returns the number of nodes whose shares of the least advanced chunk are here.
+    /// Returns the number of nodes whose shares are known to be released, once the set is closed.
     pub fn get_share_count(&self) -> Option<usize> {
-        let chunks =
-            (0..self.partial.closed_set()?.chunks.len()).map(|index| self.chunks.get(&index));
-        chunks
-            .map(|chunk| chunk.map_or(0, |chunk| chunk.choose_candidates(self.faulty_nodes).len()))
-            .min()
+        (self.partial.closed_set()).map(|_| self.exchange.ready_nodes.len())
     }
 
-    /// Returns the records that the result was combined from, chunk by chunk.
+    /// Returns the verified share records, chunk by chunk, once [`Self::is_finished`].
     pub fn get_share_records(&self) -> Vec<BatchId> {
-        self.chunks
-            .values()
-            .flat_map(|chunk| &chunk.plaintext)
-            .flat_map(|(_, ids)| ids)
-            .copied()
-            .collect()
+        let chunk_count = self.keys.as_ref().map_or(0, |keys| keys.set.chunks.len());
+        let chunks = self
+            .combination
+            .list_verified_chunks(chunk_count)
+            .into_iter();
+        chunks.flatten().flat_map(|(_, ids)| ids).copied().collect()
+    }
+
+    /// Returns the records of the check that proves the result, once its share records are overdue.
+    pub fn get_check_records(&self) -> Option<&[BatchId]> {
+        let check = self.checks.passed.as_ref();
+        Some(&check.filter(|_| self.are_share_sets_overdue)?.records)
     }
 
     pub fn handle_output(
@@ -197,49 +201,225 @@ impl Decryption {
         mempool: &mut Mempool,
         output: DecryptionOutput,
     ) {
-        let (index, result) = match output {
-            DecryptionOutput::Chunk(index, result) => (index, result),
-            DecryptionOutput::Report(output) => return self.reports.handle_output(context, output),
-        };
-        self.running_job_count -= 1;
-        let is_divided = self.is_divided(context);
-        let chunk = self.chunks.entry(index).or_default();
-        chunk.is_running = false;
-        match result {
-            Ok((plaintext, reported)) => {
-                let report = ChunkReport {
-                    chunk: index as u32,
-                    records: plaintext.1.clone(),
-                    plaintext: Arc::new(reported),
-                };
-                chunk.plaintext = Some(plaintext);
-                if is_divided {
-                    self.reports.publish_report(context, report);
-                    self.record_false_reporters(index);
-                }
-            }
-            // The record becomes a candidate again if a peer has it. None may have this node's own.
-            Err(Failure::Unreadable(id)) => {
-                mempool.handle_unreadable(context, id);
-                if chunk.candidates.contains(&(context.node, id)) {
+        let outcome = match output {
+            DecryptionOutput::Chunk(index, outcome) => {
+                let had_own_record = self.combination.get_signers(index).contains(context.node);
+                let plaintext = self.combination.handle_outcome(index, outcome);
+                // No peer may have a copy of this node's own record.
+                if had_own_record && !self.combination.get_signers(index).contains(context.node) {
                     self.partial.released_chunks.remove(&index);
                 }
-                chunk.candidates.retain(|(_, candidate)| *candidate != id);
+                plaintext.map(|plaintext| {
+                    let nodes = self.plaintexts.add_own_plaintext(index, plaintext);
+                    self.add_faulty_nodes(nodes.iter(), "has reported a wrong plaintext");
+                })
             }
-            Err(Failure::InvalidShares(invalid)) => {
-                chunk
-                    .candidates
-                    .retain(|candidate| !invalid.contains(candidate));
-                for (node, _) in invalid {
-                    tracing::warn!(%node, chunk = index, "skipping invalid decryption shares");
-                    self.faulty_nodes.insert(node);
+            DecryptionOutput::Check(output) => self.checks.handle_output(context, output),
+        };
+        match outcome {
+            Ok(()) => self.progress_time = context.now.monotonic,
+            // The record is added again once it has been fetched.
+            Err(Failure::Unreadable(id)) => {
+                mempool.handle_unreadable(context, id);
+                self.plaintexts.remove_record(id);
+            }
+            Err(Failure::Invalid(sources)) => {
+                for (node, record) in sources {
+                    self.add_faulty_nodes(
+                        [node],
+                        "has sent invalid decryption shares or a malformed plaintext",
+                    );
+                    record.inspect(|id| self.plaintexts.remove_record(*id));
                 }
             }
-            Err(Failure::Undecodable(error)) => {
-                report_undecodable(&format_args!("chunk {index}: {error}"));
-                chunk.is_running = true;
+            Err(Failure::Undecodable(error)) => report_undecodable(&error),
+        }
+    }
+
+    /// Sends shares, and starts the jobs that decrypt the closed set. `combiners` are the nodes among
+    /// which the primaries rotate, and `share` is the output of [`PartialDecryption::produce_shares`].
+    pub fn decrypt_chunks(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        round: &VerifiedRound,
+        keys: &FinalKeys,
+        combiners: NodeSet,
+        share: Option<Arc<KeyShare>>,
+    ) {
+        let Some(set) = self.partial.closed_set() else {
+            return;
+        };
+        let create_keys = || {
+            let decoder = Decoder::with_backend(round.layout(), keys.key_set.get_backend())
+                .with_candidate_limit(context.limits().search.max_local_candidates);
+            RoundKeys {
+                key_set: keys.key_set.clone(),
+                decoder: Arc::new(decoder),
+                set: set.clone(),
+            }
+        };
+        let keys = self.keys.get_or_insert_with(create_keys).clone();
+        let chunk_count = keys.set.chunks.len();
+        let is_divided = keys.set.format >= Format::V5
+            && chunk_count >= context.limits().search.min_divided_chunk_count;
+        if self.endorsements.certificate().is_some() {
+            self.certificate_time.get_or_insert(context.now.monotonic);
+        }
+        let live = log.peers.live().union(context.node.into());
+        let schedule = Schedule {
+            combiners,
+            candidates: (self.exchange.ready_nodes.intersection(live))
+                .difference(self.faulty_nodes),
+            timeout: get_combiner_timeout(
+                self.partial.creation_time,
+                log.peers.quorum_round_trip(),
+            ),
+        };
+        if !is_divided || self.poll_replication(context, &schedule, chunk_count) {
+            self.exchange.start_replication(context, &mut log.mempool);
+        }
+        self.send_shares(context, &mut log.mempool, combiners, chunk_count);
+
+        let has_proof = self.seed.is_some() || self.checks.passed.is_some();
+        let mut indices = Vec::new();
+        if is_divided && !has_proof {
+            indices = self.advance_check(context, &keys, &schedule, share);
+        }
+        // Between the check and the result, the workers are left to the search.
+        if self.exchange.is_replicating() && !has_proof || self.certificate_time.is_some() {
+            // Nodes start at different chunks, so that a check can still pass early.
+            let first =
+                usize::from(context.node.0) * chunk_count / context.committee().nodes().len();
+            indices.extend((0..chunk_count).map(|offset| (first + offset) % chunk_count));
+        }
+        for index in indices {
+            // This node's own shares, which every peer may be waiting for, come first.
+            let job_count = self.combination.running_job_count + self.partial.running_job_count;
+            if job_count >= context.worker_count() {
+                break;
+            }
+            if let Some(totals) = self.partial.get_totals(index) {
+                (self.combination).start_job(context, &keys, self.faulty_nodes, index, totals);
             }
         }
+    }
+
+    /// Returns whether it is time to replicate this node's share sets.
+    fn poll_replication(
+        &mut self,
+        context: &mut Context,
+        schedule: &Schedule,
+        chunk_count: usize,
+    ) -> bool {
+        let now = context.now.monotonic;
+        if self.exchange.ready_nodes.len() >= context.committee().threshold() {
+            self.quorum_time.get_or_insert(now);
+        }
+        let deadline = match (self.certificate_time, self.quorum_time) {
+            (Some(time), _) => time + REPLICATION_DELAY_PER_CHUNK * chunk_count as u32,
+            (None, Some(time)) => {
+                time.max(self.progress_time) + schedule.timeout * FALLBACK_TIMEOUT_COUNT
+            }
+            (None, None) => return false,
+        };
+        let is_due = context.poll_deadline(Timer::ShareReplication, deadline);
+        let has_passed = self.seed.is_some() || self.certificate_time.is_some();
+        if is_due && !has_passed && !self.exchange.is_replicating() {
+            tracing::warn!(
+                "the plaintext check is overdue; sending every decryption share to every node"
+            );
+        }
+        is_due
+    }
+
+    fn send_shares(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        combiners: NodeSet,
+        chunk_count: usize,
+    ) {
+        for (index, shares) in self.partial.take_released_sets() {
+            let shares = Arc::new(shares);
+            if !self.exchange.is_replicating() {
+                (self.combination).add_message(index, context.node, shares.clone());
+            }
+            self.exchange.add_own_set(combiners, index, shares);
+        }
+        if self.partial.released_chunks.len() >= chunk_count {
+            self.exchange.report_readiness(context);
+        }
+        self.exchange.send_sets(context, mempool);
+    }
+
+    /// Publishes plaintexts and check shares, and returns the chunks that this node has to combine.
+    fn advance_check(
+        &mut self,
+        context: &mut Context,
+        keys: &RoundKeys,
+        schedule: &Schedule,
+        share: Option<Arc<KeyShare>>,
+    ) -> Vec<usize> {
+        let (chunk_count, faulty_nodes) = (keys.set.chunks.len(), self.faulty_nodes);
+        if self.certificate_time.is_none() {
+            self.plaintexts.publish_plaintexts(context, faulty_nodes);
+        }
+        let choose =
+            |index| (self.plaintexts).choose_plaintext(index, schedule.combiners, faulty_nodes);
+        let choices = Vec::from_iter((0..chunk_count).map(choose));
+        let inputs = CheckInputs {
+            keys,
+            partial: &self.partial,
+            plaintexts: &self.plaintexts,
+        };
+        self.checks.verify_checks(context, &inputs);
+        if self.certificate_time.is_some() {
+            return Vec::new();
+        }
+        for (index, digest) in choices.iter().enumerate() {
+            if let Some(digest) = digest {
+                (self.checks).poll_folded_chunk(context, &inputs, index, *digest);
+            }
+        }
+        let choice: Option<Vec<_>> = choices.into_iter().collect();
+        let refutation_time =
+            (choice.as_ref()).and_then(|choice| self.checks.get_refutation_time(choice));
+        // Nodes erase their key shares at the result. So the signers of a check must keep their sets.
+        let is_stored = |index| self.combination.get_signers(index).contains(context.node);
+        if let Some((choice, share)) = choice.zip(share)
+            && (0..chunk_count).all(is_stored)
+        {
+            self.checks
+                .contribute_shares(context, &inputs, choice, share);
+        }
+
+        let mut indices = self.plaintexts.list_disputes(chunk_count, faulty_nodes);
+        // A dispute may already involve the wrong plaintext. Otherwise a backup has to cause one.
+        let refutation_time = refutation_time.filter(|_| indices.is_empty());
+        let node = context.node;
+        for index in 0..chunk_count {
+            let get_deadline = || match self.plaintexts.is_reported(index, faulty_nodes) {
+                false => Some(self.quorum_time? + schedule.get_backup_delay(node, index)?),
+                true => Some(
+                    refutation_time? + schedule.timeout * schedule.get_backup_rank(node, index)?,
+                ),
+            };
+            if get_deadline()
+                .is_some_and(|deadline| context.poll_deadline(Timer::BackupCombiner, deadline))
+            {
+                indices.push(index);
+            }
+        }
+        for &index in &indices {
+            if !self.plaintexts.has_own_plaintext(index) && self.requested_chunks.insert(index) {
+                tracing::info!(chunk = index, "requesting the decryption shares of a chunk");
+                context.broadcast(Message::GetShares(index as u32));
+            }
+        }
+        let is_primary =
+            |index: &usize| get_primary_combiner(schedule.combiners, *index) == Some(node);
+        (0..chunk_count).filter(is_primary).chain(indices).collect()
     }
 
     pub fn produce_result(
@@ -262,120 +442,41 @@ impl Decryption {
                 time: context.get_time(),
             });
         }
-        if let Some(certificate) = self.endorsements.certificate()
-            && let Some((_, lanes)) = self
-                .own_result
-                .take_if(|(summary, _)| *summary == certificate.statement)
+        let Some(certificate) = self.endorsements.certificate() else {
+            return;
+        };
+        if let Some((_, lanes)) =
+            (self.own_result).take_if(|(summary, _)| *summary == certificate.statement)
         {
             tracing::info!(round = %context.round, "the result is certified");
             self.result = Some(Arc::new(PublishedResult {
                 lanes,
                 certificate: certificate.clone(),
             }));
+            self.exchange.discard_sets();
+            self.combination.discard_messages();
+            self.progress_time = context.now.monotonic;
+        }
+        if self.result.is_some() && !self.are_share_sets_overdue {
+            let deadline = self.progress_time + SHARE_SET_TIMEOUT;
+            self.are_share_sets_overdue = context.poll_deadline(Timer::ShareSets, deadline);
         }
     }
 
-    /// Starts the jobs that decrypt the closed set. `share` is the output of
-    /// [`PartialDecryption::produce_shares`].
-    pub fn decrypt_chunks(
-        &mut self,
-        context: &mut Context,
-        peers: &Peers,
-        round: &VerifiedRound,
-        keys: &FinalKeys,
-        share: Option<Arc<KeyShare>>,
-    ) {
-        let Some(set) = self.partial.closed_set().cloned() else {
-            return;
-        };
-        let create_keys = || {
-            let decoder = Decoder::with_backend(round.layout(), keys.key_set.get_backend())
-                .with_candidate_limit(context.limits().search.max_local_candidates);
-            RoundKeys {
-                key_set: keys.key_set.clone(),
-                decoder: Arc::new(decoder),
-            }
-        };
-        let keys = self.keys.get_or_insert_with(create_keys).clone();
-        if self.is_divided(context) && self.result.is_none() {
-            (self.reports).start_jobs(context, &keys, &set, &self.partial, share);
-        }
-        for index in self.order_chunks(context, peers, set.chunks.len()) {
-            // This node's own shares, which every peer may be waiting for, come first.
-            if self.running_job_count + self.partial.running_job_count >= context.worker_count() {
-                return;
-            }
-            self.start_chunk(context, &keys, &set, index);
-        }
-    }
-
-    /// Lists the chunks to decrypt now, most urgent first.
-    fn order_chunks(
-        &mut self,
-        context: &mut Context,
-        peers: &Peers,
-        chunk_count: usize,
-    ) -> Vec<usize> {
-        let (mut unreported, reported): (Vec<_>, Vec<_>) = (0..chunk_count)
-            .partition(|&index| !self.is_divided(context) || !self.reports.has_plaintext(index));
-        let nodes = peers.live().union(context.node.into());
-        let position = nodes.iter().filter(|node| *node < context.node).count();
-        let weak_quorum = context.committee().weak_quorum();
-        unreported
-            .sort_by_key(|&index| get_assignment_rank(index, position, nodes.len(), weak_quorum));
-        if unreported.is_empty() {
-            let deadline =
-                *(self.check_deadline).get_or_insert(context.now.monotonic + CHECK_TIMEOUT);
-            if self.endorsements.certificate().is_some()
-                || self.seed.is_none() && context.poll_deadline(Timer::PlaintextCheck, deadline)
-            {
-                return reported;
-            }
-        }
-        unreported
-    }
-
-    fn start_chunk(
-        &mut self,
-        context: &mut Context,
-        keys: &RoundKeys,
-        set: &ClosedSet,
-        index: usize,
-    ) {
-        let threshold = context.committee().threshold();
-        let chunk = self.chunks.entry(index).or_default();
-        if chunk.is_running || chunk.plaintext.is_some() || chunk.candidates.len() < threshold {
-            return;
-        }
-        let mut candidates = chunk.choose_candidates(self.faulty_nodes);
-        candidates.truncate(threshold);
-        let totals = self.partial.get_totals(index);
-        let Some(totals) = totals.filter(|_| candidates.len() == threshold) else {
-            return;
-        };
-        let (keys, share_context) = (keys.clone(), set.get_share_context(index as u32));
-        context.run_job("decrypt_totals", move |source, _| {
-            let result = decrypt_chunk(&keys, &share_context, &totals, &candidates, source);
-            DecryptionOutput::Chunk(index, result)
-        });
-        chunk.is_running = true;
-        self.running_job_count += 1;
-    }
-
-    /// Computes the result once every chunk is decrypted from synced shares, or checked.
+    /// Computes the result once synced records prove the plaintext of every chunk.
     fn compute_result(
         &mut self,
         context: &mut Context,
         round: &VerifiedRound,
         events: &RoundEvents,
     ) {
-        let (Some(set), Some(keys)) = (self.partial.closed_set(), &self.keys) else {
+        let Some(RoundKeys { decoder, set, .. }) = &self.keys else {
             return;
         };
         if self.seed.is_none()
-            && let Some((lanes, seed)) = self.get_plaintext()
+            && let Some((lanes, seed)) = self.get_plaintext(set.chunks.len())
         {
-            self.search.start(&keys.decoder, lanes);
+            self.search.start(decoder, lanes);
             self.seed = Some(Digest(seed));
         }
         if let (Some(seed), Some(histograms)) = (self.seed, self.search.poll_histograms(context)) {
@@ -385,92 +486,23 @@ impl Decryption {
     }
 
     /// Returns the lanes of all chunks, and the seed.
-    fn get_plaintext(&self) -> Option<(Vec<LanePlaintext>, [u8; 32])> {
-        let Some(plaintexts) = self.list_own_plaintexts() else {
-            let (lanes, seed) = self.reports.get_checked_lanes()?;
-            return Some((lanes.cloned().collect(), seed));
-        };
-        let mut plaintexts = plaintexts.peekable();
-        let seed = plaintexts.peek()?.seed;
+    fn get_plaintext(&self, chunk_count: usize) -> Option<(Vec<LanePlaintext>, [u8; 32])> {
+        if let Some(check) = &self.checks.passed {
+            return Some((check.iterate_lanes().cloned().collect(), check.seed));
+        }
+        let mut chunks = self
+            .combination
+            .list_verified_chunks(chunk_count)?
+            .peekable();
+        let seed = chunks.peek()?.0.seed;
         Some((
-            plaintexts.flat_map(|chunk| chunk.lanes.clone()).collect(),
+            chunks.flat_map(|(chunk, _)| chunk.lanes.clone()).collect(),
             seed,
         ))
     }
 }
 
-/// Returns 0 if the chunk at `index` is assigned to the node at `position` among `node_count` live
-/// ones, and otherwise the node's rank among the substitutes. Each chunk has `weak_quorum` nodes.
-fn get_assignment_rank(
-    index: usize,
-    position: usize,
-    node_count: usize,
-    weak_quorum: usize,
-) -> usize {
-    let offset = (position + node_count - index * weak_quorum % node_count) % node_count;
-    (offset + 1).saturating_sub(weak_quorum)
-}
-
 /// Valid shares of a sum of valid bids always decode. Otherwise, publishing nothing is safe.
 fn report_undecodable(error: &dyn std::fmt::Display) {
     tracing::error!(%error, "a total cannot be decoded; this node signs no result");
-}
-
-fn decrypt_chunk(
-    RoundKeys { key_set, decoder }: &RoundKeys,
-    context: &ShareContext,
-    totals: &[EncodedTotal],
-    candidates: &[(NodeId, BatchId)],
-    source: &dyn BatchSource,
-) -> Result<(Plaintext, ReportedPlaintext), Failure> {
-    let ids: Vec<_> = candidates.iter().map(|(_, id)| *id).collect();
-    let read_record = |id: &BatchId| {
-        source
-            .read_batch(id)
-            .and_then(|batch| batch.record().cloned())
-            .ok_or(Failure::Unreadable(*id))
-    };
-    let records = ids.iter().map(read_record).collect::<Result<Vec<_>, _>>()?;
-    let shares: Vec<_> = records
-        .iter()
-        .filter_map(|record| match &record.statement.body {
-            RecordBody::Shares { shares, .. } => Some((record.signer.0, &shares[..])),
-            _ => None,
-        })
-        .collect();
-    let decryption = decrypt_totals(key_set, decoder, context, totals, &shares).map_err(
-        |error| match error {
-            ThresholdError::InvalidShares { nodes } => Failure::InvalidShares(
-                candidates
-                    .iter()
-                    .filter(|(node, _)| nodes.contains(&node.0))
-                    .copied()
-                    .collect(),
-            ),
-            error => Failure::Undecodable(error),
-        },
-    )?;
-    let reported = decoder.report_lanes(&decryption.lanes);
-    Ok(((decryption, ids), reported))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_chunk_is_assigned_to_a_weak_quorum_and_nodes_have_equal_loads() {
-        for (node_count, expected_chunk_count) in [(21, 8), (14, 12)] {
-            let is_assigned =
-                |index, position| get_assignment_rank(index, position, node_count, 7) == 0;
-            for index in 0..24 {
-                let positions = (0..node_count).filter(|&position| is_assigned(index, position));
-                assert_eq!(positions.count(), 7);
-            }
-            for position in 0..node_count {
-                let indices = (0..24).filter(|&index| is_assigned(index, position));
-                assert_eq!(indices.count(), expected_chunk_count);
-            }
-        }
-    }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_crypto::threshold::{EncodedTotal, KeyShare, PublicKeySet, create_decryption_shares};
-use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, RecordBody};
+use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex};
 use zeroize::Zeroizing;
 
 use crate::context::Context;
@@ -66,8 +66,13 @@ pub(crate) struct PartialDecryption {
     is_building_set: bool,
     is_closed: bool,
     gate: ReleaseGate,
-    /// The chunks for which this node has stored a record of shares, in this run or an earlier one.
+    /// The chunks whose shares this node has released in this run, or stored in an earlier one.
     pub released_chunks: BTreeSet<usize>,
+    released_sets: Vec<(usize, Vec<u8>)>,
+    /// When the current draft was built.
+    draft_time: Duration,
+    /// The time from then until its latest share set.
+    pub creation_time: Duration,
     pub running_job_count: usize,
     /// A lane whose total failed its check. The node then releases nothing until it is restarted.
     pub mismatched_lane: Option<LaneIndex>,
@@ -89,6 +94,11 @@ impl PartialDecryption {
             .clone()
     }
 
+    /// Returns the share sets that may now leave, each with the index of its chunk.
+    pub fn take_released_sets(&mut self) -> Vec<(usize, Vec<u8>)> {
+        std::mem::take(&mut self.released_sets)
+    }
+
     /// Resumes the chunks that wait for batch `id`, which has been synced.
     pub fn handle_synced(&mut self, id: BatchId) {
         for chunk in self.draft.iter_mut().flat_map(|draft| &mut draft.chunks) {
@@ -105,7 +115,7 @@ impl PartialDecryption {
         self.running_job_count -= 1;
         let (set, index, progress) = match output {
             PartialDecryptionOutput::Draft(bid_count, draft) => {
-                self.is_building_set = false;
+                (self.is_building_set, self.draft_time) = (false, context.now.monotonic);
                 self.draft = (bid_count == self.accepted.0).then_some(draft);
                 return;
             }
@@ -133,7 +143,10 @@ impl PartialDecryption {
                 mempool.handle_unreadable(context, id);
                 chunk.unreadable = Some(id);
             }
-            Progress::Shared(shares) => chunk.unreleased_shares = Some(shares),
+            Progress::Shared(shares) => {
+                chunk.unreleased_shares = Some(shares);
+                self.creation_time = context.now.monotonic - self.draft_time;
+            }
         }
     }
 
@@ -158,13 +171,11 @@ impl PartialDecryption {
             && sealed_set
                 .is_some_and(|sealed| secrets.try_release(context, sealed, draft.set.digest));
         for (index, chunk) in draft.chunks.iter_mut().enumerate() {
-            if let Some(shares) = chunk.unreleased_shares.take_if(|_| may_release)
+            if let Some(mut shares) = chunk.unreleased_shares.take_if(|_| may_release)
                 && self.released_chunks.insert(index)
             {
-                context.publish_record(RecordBody::Shares {
-                    chunk: index as u32,
-                    shares: shares.to_vec(),
-                });
+                self.released_sets
+                    .push((index, std::mem::take(&mut *shares)));
             }
             if chunk.is_running
                 || chunk.unreadable.is_some()

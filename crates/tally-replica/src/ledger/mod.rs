@@ -319,7 +319,10 @@ impl Ledger {
                 }
             }
             RecordBody::SignSuccessor(signature) => self.successors.add_signature(node, *signature),
-            RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. } => {}
+            RecordBody::Shares { .. }
+            | RecordBody::Plaintext { .. }
+            | RecordBody::CheckShares { .. }
+            | RecordBody::EndorseCheckpoint { .. } => {}
         }
         if is_archived {
             self.key_generation.records.push(position);

@@ -9,7 +9,9 @@ use super::Position;
 pub(crate) struct Voiding {
     /// The nodes that stated that they hold a key share.
     pub holders: NodeSet,
-    /// Whether they are a quorum. Until then, no honest node releases a decryption share.
+    /// The first `threshold` of them. They combine the decryption shares.
+    pub first_holders: NodeSet,
+    /// Whether the holders are a quorum. Until then, no honest node releases a decryption share.
     pub has_holder_quorum: bool,
     /// The nodes that stated after the close that they hold no key share.
     pub shareless: NodeSet,
@@ -25,6 +27,9 @@ impl Voiding {
     pub(super) fn add_holder(&mut self, committee: &Committee, node: NodeId, position: Position) {
         if self.holders.insert(node) {
             self.records.push(position);
+            if self.holders.len() == committee.threshold() {
+                self.first_holders = self.holders;
+            }
             self.has_holder_quorum = self.holders.len() >= committee.threshold();
         }
     }

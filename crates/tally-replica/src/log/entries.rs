@@ -40,10 +40,9 @@ impl EntryQueue {
 
     /// Takes the content of a record batch that is authentic and synced.
     pub fn add_record(&mut self, id: BatchId, record: &Arc<Signed<Record>>) {
-        let is_ignored = matches!(
-            record.statement.body,
-            RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. }
-        );
+        let body = &record.statement.body;
+        let is_ignored =
+            body.is_result_proof() || matches!(body, RecordBody::EndorseCheckpoint { .. });
         self.records
             .insert(id, (!is_ignored).then(|| record.clone()));
         self.revision += u64::from(!is_ignored);

@@ -84,6 +84,8 @@ pub(crate) struct Mempool {
     required: HashSet<BatchId>,
     /// The batches that are fetched only because a client has asked.
     expedited: HashSet<BatchId>,
+    /// This node's stored records that it does not acknowledge yet, oldest first.
+    unannounced: Vec<BatchId>,
     last_timely_sync: Duration,
     /// The same for the batches of each origin.
     last_deliveries: BTreeMap<NodeId, Duration>,
@@ -258,14 +260,33 @@ impl Mempool {
         }
     }
 
-    /// Signs and publishes a record of this node.
-    pub fn publish_record(&mut self, context: &mut Context, body: RecordBody) {
+    fn store_own_record(&mut self, context: &mut Context, body: RecordBody) -> Option<Arc<Batch>> {
         let record = context.sign(Record {
             round: context.round,
             body,
         });
-        if let Some(batch) = self.store_own(context, Batch::from_record(record)) {
+        self.store_own(context, Batch::from_record(record))
+    }
+
+    /// Signs and publishes a record of this node.
+    pub fn publish_record(&mut self, context: &mut Context, body: RecordBody) {
+        if let Some(batch) = self.store_own_record(context, body) {
             context.broadcast(Message::Batch(batch));
+        }
+    }
+
+    /// Signs and stores a record that peers learn of only after [`Self::announce_records`] or a restart.
+    pub fn store_record(&mut self, context: &mut Context, body: RecordBody) {
+        let batch = self.store_own_record(context, body);
+        self.unannounced.extend(batch.map(|batch| batch.id()));
+    }
+
+    /// Acknowledges the records of [`Self::store_record`], so that peers fetch them.
+    pub fn announce_records(&mut self, context: &Context) {
+        for id in std::mem::take(&mut self.unannounced) {
+            if self.store.is_synced(context, &id) && !self.availability.is_settled(&id) {
+                self.acknowledger.add_synced(id, context.now.monotonic);
+            }
         }
     }
 
@@ -355,7 +376,7 @@ impl Mempool {
         if self.has_honest_holder(context, &id) {
             self.last_certification = context.now.monotonic;
         }
-        if !self.availability.is_settled(&id) {
+        if !self.availability.is_settled(&id) && !self.unannounced.contains(&id) {
             self.acknowledger.add_synced(id, context.now.monotonic);
         }
         Some(synced)

@@ -308,6 +308,7 @@ impl Checker<'_> {
                 continue;
             }
             let held_close_count = &mut report.held_close_count;
+            let checked_archive_count = &mut report.checked_archive_count;
             let report =
                 tally_audit::audit_archive(&self.committee, &archive[..], 1).map_err(|error| {
                     Violation {
@@ -330,6 +331,7 @@ impl Checker<'_> {
                 plan.declarations == report.declarations,
                 "node {node} serves other declarations than its archive has"
             );
+            *checked_archive_count += u64::from(report.result.is_some() && !report.has_lane_shares);
             if archives.is_empty() {
                 *held_close_count += report.holds.len() as u64;
                 record.check_awards(&report)?;

@@ -1,10 +1,11 @@
 //! Checks what nodes write and send, and derives the milestones from it.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, Checkpoint, ItemId, ItemKind, RecordBody, RoundId};
+use tally_protocol::{Certificate, Checkpoint, ItemId, ItemKind, NodeSet, RecordBody, RoundId};
 use tally_replica::{ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write};
 
 use super::{Checker, ObservedNode, require};
@@ -259,6 +260,12 @@ impl Checker<'_> {
             Message::Consensus(message) => {
                 self.observe_consensus_message(observed, round, message)?
             }
+            Message::ChunkShares { chunk, shares } => {
+                let (chunk, shares) = (*chunk, shares.to_vec());
+                let body = RecordBody::Shares { chunk, shares };
+                self.check_record_is_backed(observed, round, &body)?;
+                self.observe_record(observed, round, &body)?;
+            }
             Message::GetRepair { .. } => self.repair_request_count += 1,
             Message::Batch(batch) => {
                 if let Some(record) = batch.record().filter(|record| record.signer == node) {
@@ -283,6 +290,14 @@ impl Checker<'_> {
             .secrets
             .as_ref()
             .map_or(&[][..], |secrets| secrets);
+        let list_records = || {
+            let batches = self
+                .batches
+                .values()
+                .filter(|batch| batch.record().is_some());
+            let synced = batches.filter(|batch| disk.current_files().has_batch(&batch.id()));
+            synced.filter_map(|batch| batch.record())
+        };
         let (promise, is_synced, subject) = match (body, &record.round) {
             (RecordBody::TransportKey { .. } | RecordBody::Confirm(_), _) => (
                 Promise::P5,
@@ -296,6 +311,25 @@ impl Checker<'_> {
                     secrets.array_windows().any(|bytes| Some(*bytes) == digest),
                     "the hash of the closed set",
                 )
+            }
+            (RecordBody::CheckShares { plaintexts, .. }, _) => {
+                let own_sets = list_records().filter(|record| record.signer == node);
+                let chunks = own_sets.filter_map(|record| match record.statement.body {
+                    RecordBody::Shares { chunk, .. } => Some(chunk),
+                    _ => None,
+                });
+                let is_synced = BTreeSet::from_iter(chunks).len() == plaintexts.len();
+                (Promise::P4, is_synced, "its share set of every chunk")
+            }
+            (RecordBody::EndorseResult { .. }, _) => {
+                let has_quorum = |is_match: fn(&RecordBody) -> bool| {
+                    let records = list_records().filter(|record| is_match(&record.statement.body));
+                    let signers: NodeSet = records.map(|record| record.signer).collect();
+                    signers.len() >= self.committee.threshold()
+                };
+                let is_synced = has_quorum(|body| matches!(body, RecordBody::Shares { .. }))
+                    || has_quorum(|body| matches!(body, RecordBody::CheckShares { .. }));
+                (Promise::P4, is_synced, "a quorum's shares")
             }
             (RecordBody::EndorseCheckpoint { checkpoint, .. }, _) => (
                 Promise::P4,

@@ -1,5 +1,7 @@
 //! Replaces a point of its decryption shares, or truncates them.
 
+use std::sync::Arc;
+
 use curve25519_dalek::RistrettoPoint;
 use rand::RngExt;
 use tally_protocol::{NodeSet, RecordBody};
@@ -13,19 +15,28 @@ use super::{Behaviour, Context};
 pub(super) struct BadDecryptionShare(RecordReplacer);
 
 impl Behaviour for BadDecryptionShare {
-    fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        self.0
-            .send_message(context, recipients, message, |context, body| {
-                let RecordBody::Shares { chunk, mut shares } = body.clone() else {
-                    return None;
-                };
-                if context.random.random_bool(0.8) {
-                    shares[..32]
-                        .copy_from_slice(&encode_point(&RistrettoPoint::random(context.random)));
-                } else {
-                    shares.pop();
-                }
-                Some(RecordBody::Shares { chunk, shares })
-            });
+    fn send_message(&mut self, context: &mut Context, recipients: NodeSet, mut message: Message) {
+        if let Message::ChunkShares { shares, .. } = &mut message {
+            corrupt_shares(context, Arc::make_mut(shares));
+            return context.send_forgery(recipients, message);
+        }
+        (self.0).send_message(context, recipients, message, |context, body| {
+            let mut body = body.clone();
+            let (RecordBody::Shares { shares, .. } | RecordBody::CheckShares { shares, .. }) =
+                &mut body
+            else {
+                return None;
+            };
+            corrupt_shares(context, shares);
+            Some(body)
+        });
+    }
+}
+
+fn corrupt_shares(context: &mut Context, shares: &mut Vec<u8>) {
+    if context.random.random_bool(0.8) {
+        shares[..32].copy_from_slice(&encode_point(&RistrettoPoint::random(context.random)));
+    } else {
+        shares.pop();
     }
 }

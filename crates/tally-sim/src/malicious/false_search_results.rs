@@ -2,17 +2,36 @@
 //! trails of others, and answers them with invented solutions. It also reports a wrong plaintext of
 //! each chunk, the same as its accomplices, and sometimes corrupts its shares of their check.
 
-use std::sync::Arc;
-
 use rand::RngExt;
-use tally_crypto::bid::{ReportedElement, ReportedPlaintext, Solution};
-use tally_protocol::{NodeId, NodeSet};
+use tally_crypto::bid::Solution;
+use tally_protocol::{NodeId, NodeSet, RecordBody};
 use tally_replica::Message;
 
+use super::context::RecordReplacer;
+use super::false_plaintext::{create_false_record, volunteer_false_record};
 use super::{Behaviour, Context};
 
 #[derive(Default)]
-pub(super) struct FalseSearchResults;
+pub(super) struct FalseSearchResults(RecordReplacer);
+
+impl FalseSearchResults {
+    fn send_record(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
+        volunteer_false_record(context, &message);
+        (self.0).send_message(context, recipients, message, |context, body| {
+            match body.clone() {
+                RecordBody::Plaintext { chunk, .. } => Some(create_false_record(chunk)),
+                RecordBody::CheckShares {
+                    plaintexts,
+                    mut shares,
+                } if context.random.random() => {
+                    shares.rotate_left(32);
+                    Some(RecordBody::CheckShares { plaintexts, shares })
+                }
+                _ => None,
+            }
+        });
+    }
+}
 
 impl Behaviour for FalseSearchResults {
     fn accept_message(&mut self, context: &mut Context, sender: NodeId, message: &Message) -> bool {
@@ -45,12 +64,7 @@ impl Behaviour for FalseSearchResults {
                     solution.plaintext ^= 1;
                 }
             }
-            Message::ChunkReport(report) => {
-                let elements = vec![(0, ReportedElement::Solved(1))];
-                report.plaintext = Arc::new(ReportedPlaintext(elements));
-            }
-            Message::CheckShares(shares) if context.random.random() => shares.rotate_left(32),
-            _ => return context.forward_message(recipients, message),
+            _ => return self.send_record(context, recipients, message),
         }
         context.send_forgery(recipients, message);
     }

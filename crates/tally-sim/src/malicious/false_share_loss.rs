@@ -11,9 +11,11 @@ pub(super) struct FalseShareLoss(RecordReplacer);
 
 impl Behaviour for FalseShareLoss {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        self.0
-            .send_message(context, recipients, message, |_, body| {
-                matches!(body, RecordBody::Shares { .. }).then_some(RecordBody::NoKeyShare)
-            });
+        if let Message::ChunkShares { .. } = message {
+            return context.publish_record(context.peers(), RecordBody::NoKeyShare);
+        }
+        (self.0).send_message(context, recipients, message, |_, body| {
+            body.is_result_proof().then_some(RecordBody::NoKeyShare)
+        });
     }
 }

@@ -16,6 +16,7 @@ mod false_complaint;
 mod false_endorsement;
 mod false_omission;
 mod false_outcomes;
+mod false_plaintext;
 mod false_refusal;
 mod false_search_results;
 mod false_share_loss;
@@ -28,9 +29,11 @@ mod private_decryption;
 #[path = "../../../tally-crypto/tests/threshold/reference.rs"]
 mod reference;
 mod shares_for_another_set;
+mod slow_combiner;
 mod trickled_batches;
 mod withheld_batch;
 mod withheld_search_results;
+mod withheld_share_sets;
 
 use tally_protocol::{Answers, CertifiedRound, NodeId, NodeSet};
 use tally_replica::{Envelope, Message, Request};
@@ -75,20 +78,22 @@ pub(crate) trait Behaviour {
 }
 
 macro_rules! define_behaviours {
-    ($($(#[$documentation:meta])* $module:ident::$name:ident,)+) => {
+    ($(
+        $(#[$list_documentation:meta])*
+        $list:ident = [$($(#[$documentation:meta])* $module:ident::$name:ident,)+]
+    )+) => {
         /// What a malicious node does.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum MaliciousBehaviour {
-            $($(#[$documentation])* $name,)+
+            $($($(#[$documentation])* $name,)+)+
         }
 
         impl MaliciousBehaviour {
-            /// Every behaviour.
-            pub const ALL: &[Self] = &[$(Self::$name),+];
+            $($(#[$list_documentation])* pub const $list: &[Self] = &[$(Self::$name),+];)+
 
             pub(crate) fn create_instance(self) -> Box<dyn Behaviour> {
                 match self {
-                    $(Self::$name => Box::<$module::$name>::default(),)+
+                    $($(Self::$name => Box::<$module::$name>::default(),)+)+
                 }
             }
         }
@@ -96,56 +101,74 @@ macro_rules! define_behaviours {
 }
 
 define_behaviours! {
-    /// Proposes two blocks in one view, and votes for both.
-    equivocating_leader::EquivocatingLeader,
-    /// Sends different votes to different nodes.
-    equivocating_voter::EquivocatingVoter,
-    /// Sends different batches and records to different nodes.
-    equivocating_origin::EquivocatingOrigin,
-    /// Leaves bids and claims out of its blocks.
-    censoring_leader::CensoringLeader,
-    /// Sends its batches to few nodes, and acknowledges batches that it never serves.
-    withheld_batch::WithheldBatch,
-    /// Broadcasts and acknowledges bids after the close.
-    late_bid_injection::LateBidInjection,
-    /// Signs refusals of everything that clients ask about.
-    false_refusal::FalseRefusal,
-    /// Serves its own encryption keys to clients.
-    forged_round_keys::ForgedRoundKeys,
-    /// Deals wrong shares, or polynomials of the wrong degree.
-    bad_dealing::BadDealing,
-    /// Complains about valid dealings.
-    false_complaint::FalseComplaint,
-    /// Sends wrong contributions to a repair.
-    bad_repair::BadRepair,
-    /// Publishes wrong decryption shares.
-    bad_decryption_share::BadDecryptionShare,
-    /// Publishes shares with valid proofs for a set that lacks a bid.
-    shares_for_another_set::SharesForAnotherSet,
-    /// Seals, and says that time is up, as soon as it knows a deadline.
-    early_seal::EarlySeal,
-    /// Never seals, and keeps offering new batches after the close.
-    delayed_close::DelayedClose,
-    /// Endorses an invented result, forges receipts' signatures, and lies to recovering nodes.
-    false_endorsement::FalseEndorsement,
-    /// Lies about the outcomes that a peer imports.
-    false_outcomes::FalseOutcomes,
-    /// Sends randomly changed, signed copies of its messages, and replays old ones.
-    mutated_messages::MutatedMessages,
-    /// Never seals, and announces batches in time that it sends slowly after the close.
-    trickled_batches::TrickledBatches,
-    /// Omits valid bids from its batches, and tells their carriers that they are invalid.
-    false_omission::FalseOmission,
-    /// Sends wrong trails and solutions in the search for hard elements.
-    false_search_results::FalseSearchResults,
-    /// Takes the others' work in that search, and contributes none.
-    withheld_search_results::WithheldSearchResults,
-    /// Withholds its decryption shares, and says that it has lost its key share.
-    false_share_loss::FalseShareLoss,
-    /// Refuses repairs, states that it holds a key share, decrypts in private, and then denies the share.
-    private_decryption::PrivateDecryption,
-    /// Refuses repairs, and denies its key share from the start.
-    private_decryption::ConcealedShare,
+    /// The behaviours that a seed draws from. Changing this list changes the scenario of every seed.
+    ALL = [
+        /// Proposes two blocks in one view, and votes for both.
+        equivocating_leader::EquivocatingLeader,
+        /// Sends different votes to different nodes.
+        equivocating_voter::EquivocatingVoter,
+        /// Sends different batches and records to different nodes.
+        equivocating_origin::EquivocatingOrigin,
+        /// Leaves bids and claims out of its blocks.
+        censoring_leader::CensoringLeader,
+        /// Sends its batches to few nodes, and acknowledges batches that it never serves.
+        withheld_batch::WithheldBatch,
+        /// Broadcasts and acknowledges bids after the close.
+        late_bid_injection::LateBidInjection,
+        /// Signs refusals of everything that clients ask about.
+        false_refusal::FalseRefusal,
+        /// Serves its own encryption keys to clients.
+        forged_round_keys::ForgedRoundKeys,
+        /// Deals wrong shares, or polynomials of the wrong degree.
+        bad_dealing::BadDealing,
+        /// Complains about valid dealings.
+        false_complaint::FalseComplaint,
+        /// Sends wrong contributions to a repair.
+        bad_repair::BadRepair,
+        /// Publishes wrong decryption shares.
+        bad_decryption_share::BadDecryptionShare,
+        /// Publishes shares with valid proofs for a set that lacks a bid.
+        shares_for_another_set::SharesForAnotherSet,
+        /// Seals, and says that time is up, as soon as it knows a deadline.
+        early_seal::EarlySeal,
+        /// Never seals, and keeps offering new batches after the close.
+        delayed_close::DelayedClose,
+        /// Endorses an invented result, forges receipts' signatures, and lies to recovering nodes.
+        false_endorsement::FalseEndorsement,
+        /// Lies about the outcomes that a peer imports.
+        false_outcomes::FalseOutcomes,
+        /// Sends randomly changed, signed copies of its messages, and replays old ones.
+        mutated_messages::MutatedMessages,
+        /// Never seals, and announces batches in time that it sends slowly after the close.
+        trickled_batches::TrickledBatches,
+        /// Omits valid bids from its batches, and tells their carriers that they are invalid.
+        false_omission::FalseOmission,
+        /// Sends wrong trails and solutions in the search for hard elements.
+        false_search_results::FalseSearchResults,
+        /// Takes the others' work in that search, and contributes none.
+        withheld_search_results::WithheldSearchResults,
+        /// Withholds its decryption shares, and says that it has lost its key share.
+        false_share_loss::FalseShareLoss,
+        /// Refuses repairs, states that it holds a key share, decrypts in private, and then denies the share.
+        private_decryption::PrivateDecryption,
+        /// Refuses repairs, and denies its key share from the start.
+        private_decryption::ConcealedShare,
+    ]
+    /// The behaviours that take effect only in a round with combiners.
+    COMBINERS = [
+        /// Reports a wrong plaintext of each chunk that it combines, the same as its accomplices.
+        false_plaintext::FalsePlaintext,
+        /// Reports the right plaintext to half of the honest nodes, and a wrong one to the others.
+        false_plaintext::EquivocatingCombiner,
+        /// Reports a wrong plaintext of every chunk, also of those that it does not combine.
+        false_plaintext::UnsolicitedPlaintexts,
+        /// Reports a plaintext that cannot be parsed.
+        false_plaintext::MalformedPlaintext,
+        /// Stays connected, and reports its plaintexts one at a time, with long pauses.
+        slow_combiner::SlowCombiner,
+        /// Helps to certify the result, and withholds its share sets from the archives.
+        withheld_share_sets::WithheldShareSets,
+    ]
 }
 
 impl Simulation<'_> {

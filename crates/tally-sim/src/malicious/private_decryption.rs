@@ -24,10 +24,15 @@ impl<const STATES_SHARE: bool> Behaviour for Decrypter<STATES_SHARE> {
             Some(RecordBody::HoldsShare) => !STATES_SHARE,
             Some(
                 RecordBody::Shares { .. }
+                | RecordBody::Plaintext { .. }
+                | RecordBody::CheckShares { .. }
                 | RecordBody::Decrypted
                 | RecordBody::EndorseResult { .. },
             ) => true,
-            _ => matches!(message, Message::Repair { .. }),
+            _ => matches!(
+                message,
+                Message::Repair { .. } | Message::ChunkShares { .. } | Message::SharesReady
+            ),
         };
         match is_withheld {
             true => context.count_action(),

@@ -25,6 +25,12 @@ impl Behaviour for SharesForAnotherSet {
         {
             context.publish_record(context.peers(), shares);
         }
+        if let Message::ChunkShares { chunk, .. } = message
+            && let Some(RecordBody::Shares { shares, .. }) = forge_shares(context)
+        {
+            let shares = shares.into();
+            return context.send_forgery(recipients, Message::ChunkShares { chunk, shares });
+        }
         self.replacer
             .send_message(context, recipients, message, |context, body| {
                 matches!(body, RecordBody::Shares { .. }).then(|| forge_shares(context))?

@@ -1,7 +1,7 @@
 //! Announces that it takes part in the search for hard elements, but sends no trail or solution, and
 //! nothing about the chunks that it decrypts.
 
-use tally_protocol::NodeSet;
+use tally_protocol::{NodeSet, RecordBody};
 use tally_replica::Message;
 
 use super::{Behaviour, Context};
@@ -11,14 +11,13 @@ pub(super) struct WithheldSearchResults;
 
 impl Behaviour for WithheldSearchResults {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        match message {
-            Message::Trails(_)
-            | Message::Solutions(_)
-            | Message::ChunkReport(_)
-            | Message::CheckShares(_) => {
-                context.send_forgery(recipients, Message::Trails(Vec::new()))
-            }
-            message => context.forward_message(recipients, message),
+        let is_withheld = match context.get_own_record(&message) {
+            Some(RecordBody::Plaintext { .. } | RecordBody::CheckShares { .. }) => true,
+            _ => matches!(message, Message::Trails(_) | Message::Solutions(_)),
+        };
+        match is_withheld {
+            true => context.send_forgery(recipients, Message::Trails(Vec::new())),
+            false => context.forward_message(recipients, message),
         }
     }
 }

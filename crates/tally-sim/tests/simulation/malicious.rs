@@ -86,6 +86,8 @@ fn repair_succeeds_in_spite_of_bad_helpers() {
             tally_sim::Fault::crash(stopped),
         );
     scenario.rounds[0].bidding_period_ms = 30_000;
+    // A third of the nodes stop, and P7 covers only a carrier that chose one of the others.
+    scenario.rounds[0].carrier_count = 12;
     let report = run_attack(&scenario);
     assert!(report.repair_request_count > 1, "{report:?}");
 }

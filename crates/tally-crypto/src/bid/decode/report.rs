@@ -44,6 +44,19 @@ impl Decoder {
         ReportedPlaintext(entries)
     }
 
+    /// Returns whether the bids of a reported `lane` suffice for its solved elements, and for the
+    /// least that makes each other one hard. A check passes for easy elements that are reported as
+    /// hard, so this bounds the search that a reporter can cause.
+    pub fn is_plausible(&self, lane: &LanePlaintext) -> bool {
+        let hard_count = lane
+            .plaintexts
+            .iter()
+            .filter(|value| value.is_none())
+            .count() as u64;
+        let solved_count = count_solved_bids(self.layout, &lane.plaintexts);
+        solved_count.saturating_add(hard_count * self.max_bid_count) <= lane.bid_count.into()
+    }
+
     /// Returns the lanes of `report`, which have `bid_counts`, and every `μ·G` of them. Returns `None`
     /// if an index is out of order or out of range, or a point is invalid.
     pub(crate) fn parse_report(
