@@ -40,8 +40,9 @@ impl Schedule {
         let primary = get_primary_combiner(self.combiners, index)?;
         let backups = self.candidates.difference(primary.into());
         let position = backups.iter().position(|backup| backup == node)?;
-        // The chunks of one primary go to different backups, and so do consecutive chunks.
-        let first = (index + index / self.combiners.len() + backups.len() / 2) % backups.len();
+        // The chunks of one primary go to consecutive backups. It has two in a round of 3,000 lanes.
+        let (primary_index, turn) = (index % self.combiners.len(), index / self.combiners.len());
+        let first = (2 * primary_index + turn + backups.len() / 2) % backups.len();
         Some(((position + backups.len() - first) % backups.len()) as u32)
     }
 

@@ -150,13 +150,18 @@ fn archive_gets_share_sets_that_arrive_late_in_the_claim_period() {
 /// Generated scenarios, in which every round has combiners and every malicious node misbehaves as one.
 #[test]
 fn faulty_combiners_break_no_promise_under_random_faults() {
-    let scenarios = (0..).map(Scenario::generate).filter(|scenario| !scenario.malicious.is_empty());
+    let scenarios = (0..)
+        .map(Scenario::generate)
+        .filter(|scenario| !scenario.malicious.is_empty());
     let behaviours = MaliciousBehaviour::COMBINERS.iter().cycle();
-    run_cases(scenarios.zip(behaviours).take(24), |(mut scenario, behaviour)| {
-        scenario.has_shared_search = true;
-        (scenario.malicious.iter_mut()).for_each(|node| node.1 = *behaviour);
-        run_scenario(&scenario);
-    });
+    run_cases(
+        scenarios.zip(behaviours).take(24),
+        |(mut scenario, behaviour)| {
+            scenario.has_shared_search = true;
+            (scenario.malicious.iter_mut()).for_each(|node| node.1 = *behaviour);
+            run_scenario(&scenario);
+        },
+    );
 }
 
 #[test]

@@ -246,6 +246,7 @@ impl Fixture {
             signatures: Vec::new(),
         };
         let archive = Archive {
+            has_plaintext_check: false,
             counted_bids: (0..DUPLICATE).map(get_id).collect(),
             shares: [(
                 0,
@@ -311,7 +312,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 39] = [
+const VIOLATIONS: [(&str, Change); 40] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -397,6 +398,11 @@ const VIOLATIONS: [(&str, Change); 39] = [
     // The thin lane's total has `r = 0`, so only the number of lanes shows its share.
     ("shares_are_for_the_closed_set", |run| {
         run.inventories[3].records[3].content = RecordContent::Shares(create_shares(4, &[7, 0]));
+    }),
+    ("shares_are_for_the_closed_set", |run| {
+        let archive = run.get_archive();
+        (archive.shares, archive.has_plaintext_check) = (Default::default(), true);
+        run.inventories[3].records[3].content = RecordContent::Shares(create_shares(4, &[8]));
     }),
     ("secrets_are_erased", |run| {
         run.inventories[3].has_secrets = true
