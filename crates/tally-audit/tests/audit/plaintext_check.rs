@@ -29,10 +29,14 @@ pub fn replace_shares(fixture: &mut Fixture, edit: impl Fn(usize, &mut ReportedP
             };
             (*node, &shares[..])
         }));
-        let decryption = decrypt_totals(keys, &decoder, &context, totals, &share_sets).unwrap();
+        let decryption = decrypt_totals(keys, &decoder, &context, totals, &share_sets)
+            .expect("the shares are valid");
         let mut report = decoder.report_lanes(&decryption.lanes);
         edit(chunk as usize, &mut report);
-        chunks.push(FoldedChunk::new(keys, &decoder, &context, totals, &report).unwrap());
+        chunks.push(
+            FoldedChunk::new(keys, &decoder, &context, totals, &report)
+                .expect("the report is valid"),
+        );
         let plaintext = encode(&report);
         digests.push(hash_plaintext(&plaintext));
         records.push(sign_record(4, RecordBody::Plaintext { chunk, plaintext }));
