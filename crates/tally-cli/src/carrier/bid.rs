@@ -216,7 +216,7 @@ pub(super) fn check_offers(
         let lane = session.get_lane(offer.lane);
         let [sent, new] = [sent_step, offer.step]
             .map(|step| format_bid_price(step.map(|step| lane.get_price(step))));
-        let message = format!("{sent} was sent, but the sheet bids {new}");
+        let message = format!("{sent} was sent, but the new bid is {new}");
         Some(LaneError::new(&lane.id, message))
     };
     let summary = "the first bid on a lane is final; restore or clear these prices";

@@ -20,6 +20,14 @@ pub fn draw_retry_interval(started_at: Instant, limits: Range<Duration>) -> Dura
     interval.mul_f64(1.0 - jitter / 2.0)
 }
 
+/// Returns whether a retry can succeed. One node's error is never final, whatever its code.
+pub fn is_transient(error: &anyhow::Error, committee: &Committee) -> bool {
+    match ExitStatus::find_cause::<ClientError>(error) {
+        Some(cause) => !cause.is_final(committee),
+        None => ExitStatus::from_error(error) == ExitStatus::Unavailable,
+    }
+}
+
 /// When to try again, and for how long.
 pub struct Retry {
     committee: Committee,
@@ -43,14 +51,6 @@ impl Retry {
         self.timeout.saturating_sub(self.started_at.elapsed())
     }
 
-    /// One node's error does not end the attempts, whatever its code.
-    fn is_transient(&self, error: &anyhow::Error) -> bool {
-        match ExitStatus::find_cause::<ClientError>(error) {
-            Some(cause) => !cause.is_final(&self.committee),
-            None => ExitStatus::from_error(error) == ExitStatus::Unavailable,
-        }
-    }
-
     /// Repeats `step` after each transient error, while there is time and `is_useful` holds.
     pub fn run_step<T>(
         &self,
@@ -61,7 +61,7 @@ impl Retry {
         loop {
             let message = match step() {
                 Err(error)
-                    if self.is_transient(&error)
+                    if is_transient(&error, &self.committee)
                         && !self.get_remaining_time().is_zero()
                         && is_useful() =>
                 {

@@ -102,7 +102,7 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     workspace.assert_output(
         "carrier submit changed.csv",
         2,
-        "110.00 was sent, but the sheet bids 120.00",
+        "110.00 was sent, but the new bid is 120.00",
     );
     fs::create_dir(workspace.get_path("copy")).unwrap();
     fs::copy(

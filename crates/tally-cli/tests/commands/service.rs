@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::carrier::{list_field, open_round_with_lanes};
+use crate::operators::wait_until;
+use crate::succession::run_first_round;
 use crate::workspace::Workspace;
 
 const CARRIER_IDS: [&str; 5] = ["A", "B", "C", "D", "E"];
@@ -53,12 +55,18 @@ fn assert_matches_schema(method: &str, template: &str, status: u16, body: &Value
 impl Service {
     /// Moves the directories `carrier_ids` of the workspace into the service's, and starts it.
     pub fn start(workspace: &Workspace, carrier_ids: &[&str]) -> Self {
+        Self::start_with(workspace, carrier_ids, "committee.toml")
+    }
+
+    fn start_with(workspace: &Workspace, carrier_ids: &[&str], committee_file: &str) -> Self {
         fs::create_dir_all(workspace.get_path("service/carriers")).expect("a directory");
         for id in carrier_ids {
             let target = workspace.get_path(&format!("service/carriers/{id}"));
             fs::rename(workspace.get_path(id), target).expect("the carrier's directory moves");
         }
-        let mut command = workspace.create_command("carrier serve --listen 127.0.0.1:0");
+        let mut command = workspace.create_command(&format!(
+            "carrier serve --listen 127.0.0.1:0 --committee {committee_file}"
+        ));
         let mut process = command
             .stdout(Stdio::piped())
             .spawn()
@@ -425,6 +433,37 @@ fn service_claims_the_bids_of_commands_and_reports_those_that_it_has_missed() {
         json!(["bid_not_counted"])
     );
     service.wait_for_event((1, None, "finished"), |_| true);
+}
+
+#[test]
+fn service_follows_a_successor_and_reports_the_awards_of_its_predecessor() {
+    let mut workspace = run_first_round();
+    workspace.copy_file("committee.toml", "broker.toml");
+    let service = Service::start_with(&workspace, &["A"], "broker.toml");
+    service.wait_for_event((1, None, "round"), |data| data["stage"] == "ended");
+    workspace.create_firm(5, |_, _| ());
+    let (fingerprint, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command("committee update", 0);
+    workspace.stop_node(1);
+    workspace.start_next_node();
+    workspace.restart_nodes(&[2, 3, 4, 5]);
+    workspace.run_command("exchange award --round 1 --wait 1m", 0);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.wait_for_json("committee show --committee broker.toml", |committee| {
+        committee["fingerprint"] == fingerprint
+    });
+
+    let awards = service.wait_for_event((1, Some("A"), "awards"), |_| true);
+    assert_eq!(
+        list_field(&awards["lanes"], "outcome"),
+        json!(["awarded", "awarded"])
+    );
+    let body = json!({ "bids": [{ "lane_id": "ONE", "price": "1100" }], "send_at": "now" });
+    let path = "/v1/rounds/2/carriers/A/bids";
+    wait_until(|| (service.send_request("PUT", path, body.to_string()).0 != 503).then_some(()));
+    assert_eq!(service.wait_for_receipts(2, "A"), json!(["1100.00"]));
 }
 
 #[cfg(unix)]

@@ -21,12 +21,12 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
+use super::Service;
 use super::bids::{BidsRequest, BidsResponse, read_bids, replace_bids};
 use super::error::{ErrorCode, ErrorResponse, ServiceError};
 use super::events::EventPage;
 use super::registry::ServedCarrier;
 use super::round::ServedRound;
-use super::{Service, run_blocking};
 use crate::carrier::bid::get_close_time;
 
 const MAX_BODY_SIZE: usize = 16 << 20;
@@ -67,8 +67,9 @@ async fn load_round(service: &Arc<Service>, id: RoundId) -> ApiResult<Arc<Served
             format!("there is no round {id}"),
         ));
     }
-    let service = service.clone();
-    Ok(run_blocking(move || service.load_round(id)).await?)
+    service
+        .run_blocking(move |service| service.load_round(id))
+        .await
 }
 
 fn get_carrier(service: &Service, carrier_id: &str) -> ApiResult<Arc<ServedCarrier>> {
@@ -114,9 +115,10 @@ struct CarrierList<'a> {
 /// List the carriers, with those whose directories were added since the start.
 #[utoipa::path(get, path = "/v1/carriers", responses((status = 200, description = "The carriers", body = CarrierList)))]
 async fn list_carriers(State(service): State<Arc<Service>>) -> ApiResult {
-    let scan =
-        move || (service.registry.scan_directories()).map(|()| service.registry.list_carriers());
-    let carriers = run_blocking(scan).await?;
+    let scan = |service: &Arc<Service>| {
+        (service.registry.scan_directories()).map(|()| service.registry.list_carriers())
+    };
+    let carriers = service.run_blocking(scan).await?;
     let carriers = carriers.iter().map(Arc::as_ref).collect();
     Ok(Json(CarrierList { carriers }).into_response())
 }
@@ -131,7 +133,9 @@ async fn put_carrier(
     State(service): State<Arc<Service>>,
     Checked(Path(carrier_id)): Checked<Path<String>>,
 ) -> ApiResult {
-    let carrier = run_blocking(move || service.registry.create_carrier(&carrier_id)).await?;
+    let carrier = service
+        .run_blocking(move |service| service.registry.create_carrier(&carrier_id))
+        .await?;
     Ok(Json(&*carrier).into_response())
 }
 
@@ -227,13 +231,13 @@ async fn put_bids(
     let job = round.start_job(&service, &carrier);
     let guard = job.lock.clone().lock_owned().await;
     // The closure runs to its end even if the client disconnects.
-    let replace = move || {
-        let result = replace_bids(&service, &round, &carrier, &request);
+    let replace = move |service: &Arc<Service>| {
+        let result = replace_bids(service, &round, &carrier, &request);
         job.has_changed.notify_one();
         drop(guard);
         result
     };
-    Ok(create_json_response(run_blocking(replace).await?))
+    Ok(create_json_response(service.run_blocking(replace).await?))
 }
 
 /// Get a carrier's saved bids, with their verdicts and receipts.
@@ -250,7 +254,9 @@ async fn get_bids(
         get_carrier(&service, &carrier_id)?,
         load_round(&service, id).await?,
     );
-    let body = run_blocking(move || read_bids(&service, &round, &carrier)).await?;
+    let body = service
+        .run_blocking(move |service| read_bids(service, &round, &carrier))
+        .await?;
     Ok(create_json_response(body))
 }
 
@@ -285,7 +291,9 @@ async fn list_events(
         .wait_for_event(after, Duration::from_millis(wait_ms))
         .await;
     Ok(create_json_response(
-        run_blocking(move || round.events.read_page(after)).await?,
+        service
+            .run_blocking(move |_| round.events.read_page(after))
+            .await?,
     ))
 }
 

@@ -10,11 +10,11 @@ use anyhow::anyhow;
 use tally_protocol::{ItemKind, Timestamp, VerifiedRound};
 use tokio::sync::{Mutex, Notify};
 
-use super::error::{ErrorCode, ServiceError};
+use super::Service;
+use super::error::ErrorCode;
 use super::events::Payload;
 use super::registry::ServedCarrier;
 use super::round::{Progress, ServedRound, Stage};
-use super::{Service, run_blocking};
 use crate::carrier::award_proof::ExportArguments;
 use crate::carrier::awards::check_awards;
 use crate::carrier::claim::{ClaimOptions, declare_saved_bids};
@@ -205,20 +205,24 @@ impl Job {
         last_code: Option<ErrorCode>,
     ) -> Result<Option<Timestamp>, ErrorCode> {
         let (_guard, job) = (self.lock.lock().await, self.clone());
-        let error = match run_blocking(move || job.run_step(progress)).await {
+        let error = match self
+            .service
+            .run_blocking(move |_| job.run_step(progress))
+            .await
+        {
             Ok(send_time) => return Ok(send_time),
-            Err(error) => ServiceError::from(error),
+            Err(error) => error,
         };
         let (code, job) = (error.code, self.clone());
         if last_code != Some(code) {
-            let report_error = move || {
+            let report_error = move |_: &_| {
                 let result = job.append_event(Payload::Error(error.clone()));
                 job.carrier
                     .output
                     .print_message(&format!("Warning: {}", error.message));
                 result
             };
-            _ = run_blocking(report_error).await;
+            _ = self.service.run_blocking(report_error).await;
         }
         Err(code)
     }

@@ -33,15 +33,17 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::{Context, ensure};
 use axum::serve::ListenerExt;
 use getrandom::rand_core::Rng;
-use tally_client::{Client, Profile};
+use tally_client::{Client, ClientError, Profile};
 use tally_protocol::RoundId;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
+use self::error::ServiceError;
 use self::monitor::CommitteeView;
 use self::registry::Registry;
 use self::round::ServedRound;
 use super::directory::Directory;
+use super::retry::is_transient;
 use super::session::Session;
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, create_private_file, read_file};
@@ -89,16 +91,27 @@ fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// Runs `step` on a thread that may block.
-async fn run_blocking<T: Send + 'static>(
-    step: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
-) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(step).await?
-}
-
 impl Service {
     fn get_client(&self) -> Client {
         lock_mutex(&self.client).clone()
+    }
+
+    /// Runs `step` on a thread that may block. Its error is `unavailable` if a retry can succeed, which
+    /// includes one with the successor that the monitor will adopt.
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        step: impl FnOnce(&Arc<Self>) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        let service = self.clone();
+        let result = tokio::task::spawn_blocking(move || step(&service)).await;
+        result.map_err(anyhow::Error::from)?.map_err(|error| {
+            let code = ExitStatus::find_cause(&error).and_then(ClientError::code);
+            let is_replaced = code == Some(tally_protocol::api::ErrorCode::OtherCommittee);
+            match is_replaced || is_transient(&error, self.get_client().committee()) {
+                true => ExitStatus::Unavailable.attach(error).into(),
+                false => error.into(),
+            }
+        })
     }
 
     fn find_round(&self, id: RoundId) -> Option<Arc<ServedRound>> {
@@ -181,6 +194,8 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let client = Client::with_profile(committee.load()?, Profile::Pooled)?;
     #[cfg(unix)]
     raise_descriptor_limit();
+    // Each job's thread would fault in huge pages of its own: 4 MB instead of 1 MB for each carrier.
+    tally_os::suspend_huge_pages(true);
     let (mut builder, carriers_path) = (DirBuilder::new(), path.join("carriers"));
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);

@@ -202,7 +202,8 @@ impl ServedRound {
         let started_at = Instant::now();
         loop {
             let session = self.get_session(service);
-            if session.fetch_cancellation() == Some(true) {
+            let is_cancelled = session.fetch_cancellation();
+            if is_cancelled == Some(true) {
                 return Stage::Cancelled;
             }
             self.publish_stage(service, &session, Stage::Ended);
@@ -211,6 +212,7 @@ impl ServedRound {
                 (session.client).get_document(session.round.id(), "awards", None, |_| Ok(()));
             match service.runtime.block_on(request) {
                 Err(error) if !error.is_final(session.client.committee()) => {}
+                _ if is_cancelled.is_none() => {}
                 _ => {
                     _ = (session.get_summaries(), session.get_overview());
                     return Stage::Awarded;
