@@ -66,7 +66,7 @@ spec:
         - name: configuration
           configMap: { name: tally }
         - name: tls
-          secret: { secretName: tally-tls, defaultMode: 288 } # 0440
+          secret: { secretName: tally-tls, defaultMode: 256 } # 0400
         - name: keys
           persistentVolumeClaim: { claimName: tally-keys }
         - name: data
