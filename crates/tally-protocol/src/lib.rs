@@ -34,6 +34,7 @@ mod result;
 mod round;
 mod round_status;
 pub mod rows;
+mod shard;
 mod signature;
 mod submission;
 mod withdrawal;
@@ -79,6 +80,7 @@ pub use result::{
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
 pub use round_status::{RoundStatus, StatusCertificate};
+pub use shard::{Decision, Directive, ShardIndex};
 pub use signature::{PublicKey, Signature, SignatureCache, SigningKey};
 pub use submission::{Item, ItemKind, Submission, SubmissionError, SubmissionHeader};
 pub use withdrawal::is_valid_withdrawal;

@@ -10,8 +10,9 @@ use tally_crypto::PointBytes;
 
 use crate::encoding::{PROTOCOL_VERSION, deserialize_bounded, hash, hash_encoded};
 use crate::{
-    Candidate, Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, MAX_CHUNKS, Manifest,
-    NodeId, NodeSet, ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
+    Candidate, Checkpoint, Committee, Decision, Digest, Directive, Format, ItemKind, LaneIndex,
+    MAX_CHUNKS, Manifest, NodeId, NodeSet, ResultSummary, RoundId, ShardIndex, Signature,
+    SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -267,6 +268,10 @@ pub enum RecordBody {
         /// The shares and their proof.
         shares: Vec<u8>,
     },
+    /// In a shard's log: the control log has reached this state. No archive has this record.
+    Directive(Directive),
+    /// In the control log: the log of this shard has decided this. No archive has this record.
+    Decision(ShardIndex, Decision),
 }
 
 /// Returns the digest by which [`RecordBody::CheckShares`] names the `plaintext` of a

@@ -14,8 +14,8 @@ use crate::encoding::{deserialize_bounded, hash};
 use crate::signature::verify_signatures;
 use crate::{
     CarrierIndex, Certificate, CertificateError, Committee, Digest, Format, LaneIndex, Manifest,
-    ManifestError, NodeSet, PublicKey, Reason, RoundId, Signature, Statement, Submission,
-    SubmissionHeader,
+    ManifestError, NodeSet, PublicKey, Reason, RoundId, ShardIndex, Signature, Statement,
+    Submission, SubmissionHeader,
 };
 
 /// The output of key generation, bound to the manifest.
@@ -149,6 +149,13 @@ impl VerifiedRound {
     pub fn with_backend(mut self, backend: Backend) -> Self {
         self.encryption_key = self.encryption_key.with_backend(backend);
         self.award_key = self.award_key.with_backend(backend);
+        self
+    }
+
+    /// Treats every carrier outside `shard` as unknown, so that no item counts in two shards.
+    #[must_use]
+    pub fn with_shard(mut self, shard: ShardIndex, shard_count: std::num::NonZeroU8) -> Self {
+        (self.carrier_indices).retain(|key, _| ShardIndex::select(key, shard_count) == shard);
         self
     }
 

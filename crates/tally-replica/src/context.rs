@@ -37,6 +37,8 @@ struct WriteCounts {
 
 pub(crate) struct Context {
     pub config: Config,
+    /// The committee that carriers' signatures name. A shard's own log has another one, `config.committee`.
+    pub round_committee: Committee,
     pub node: NodeId,
     pub round: RoundId,
     /// Whether batches of submissions name their origins. Releases before format 4 cannot parse that.
@@ -68,6 +70,7 @@ impl Context {
         let node = config.committee.find_node(&config.identity.public_key());
         Self {
             node: node.expect("the host checks that the identity is in the committee"),
+            round_committee: config.committee.clone(),
             config,
             round,
             has_batch_origins: true,
@@ -280,7 +283,8 @@ impl Context {
     }
 
     /// Starts a poll, during which every pending timer calls [`Self::poll_deadline`] again.
-    pub fn reset_wakeup(&mut self) {
+    pub fn start_poll(&mut self, now: Now) {
+        self.now = now;
         if self.wakeup.deadline <= self.now.monotonic {
             tracing::trace!(node = %self.node, timer = ?self.wakeup.timer, "timer expired");
         }

@@ -9,9 +9,11 @@
 //! | `shard` | `ingress`, `execution`, `close` | Per bid: admits it, verifies it, adds it to its lane and returns its receipt. Seals the set. |
 //! | `coordinator` | `ledger`, `dkg`, `decryption`, `checkpoint` | Per round: answers the exchange, generates the keys, holds the close after an outage, decrypts the totals, and ends the round |
 //!
-//! The shard and the coordinator exchange only the values of `seam`.
+//! The shard and the coordinator exchange only the values of `seam`. A [`Replica`] runs both on one log.
+//! [`CoordinatorReplica`] and [`ShardReplica`] run them on a log each, up to the closed set of bids.
 
 mod archive_plan;
+mod ballot;
 mod batch;
 mod certified_outcomes;
 mod checkpoint;
@@ -23,6 +25,7 @@ mod consensus;
 mod consensus_types;
 mod context;
 mod coordinator;
+mod coordinator_replica;
 mod decryption;
 mod dkg;
 mod ended;
@@ -44,6 +47,7 @@ mod replica;
 mod resolver;
 mod seam;
 mod shard;
+mod shard_replica;
 mod source;
 mod stack;
 mod timer;
@@ -58,6 +62,7 @@ pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
 pub use coordinator::MAX_ENDED_ROUNDS;
+pub use coordinator_replica::CoordinatorReplica;
 pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
 pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};
 pub use host::{
@@ -71,6 +76,8 @@ pub use message::{
 };
 pub use replica::Replica;
 pub use resolver::Resolver;
+pub use seam::{ControlReport, ShardReport};
+pub use shard_replica::{ShardConfig, ShardReplica};
 pub use source::{BatchSource, CacheKey, CacheWrite};
 pub use tally_crypto::Backend;
 

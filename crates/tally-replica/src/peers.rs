@@ -51,6 +51,7 @@ impl Peer {
 }
 
 /// The part of a heartbeat that is the same for every receiver.
+#[derive(Default)]
 pub(crate) struct OwnState {
     pub height: u64,
     pub is_recovering: bool,

@@ -13,13 +13,12 @@ use tally_protocol::{
 
 use crate::context::Context;
 use crate::coordinator::Coordinator;
-use crate::ingress::ClientRequest;
 use crate::job_output::{LogOutput, Output};
 use crate::log::Log;
 use crate::peers::OwnState;
 use crate::shard::Shard;
 use crate::{
-    AcceptedItems, Action, ArchivePlan, Config, Envelope, Event, Message, Now, StoredState,
+    AcceptedItems, Action, ArchivePlan, Config, Envelope, Event, Now, StoredState,
     get_current_round,
 };
 
@@ -158,59 +157,18 @@ impl Replica {
     /// Takes one input. Its consequences come out of the next [`Self::poll_actions`].
     pub fn handle_event(&mut self, now: Now, event: Event) {
         let (context, log) = (&mut self.context, &mut self.log);
-        context.now = now;
-        match event {
-            Event::Message(peer, envelope) => self.handle_envelope(peer, envelope),
-            Event::Disconnected(peer) => log.peers.handle_disconnect(peer),
-            Event::Synced {
-                directory,
-                write_count,
-            } => context.handle_synced(directory, write_count),
-            Event::JobDone(output) => self.handle_output(output.into_output()),
-            Event::BatchUnreadable(id) => log.mempool.handle_unreadable(context, id),
-            Event::ReadsStalled(is_stalled) => context.has_stalled_reads = is_stalled,
-            Event::ApiStalled(is_stalled) => self.shard.set_api_stalled(is_stalled),
-            Event::RequestCancelled(id) => self.shard.cancel_request(id),
-            Event::Request {
-                id,
-                request,
-                max_wait,
-                reports_lag,
-                age,
-                authentication,
-            } => {
-                let request = ClientRequest {
-                    id: Some(id),
-                    request,
-                    max_wait,
-                    reports_lag,
-                    read_at: now.monotonic.saturating_sub(age),
-                    authentication,
-                    noted_ids: Vec::new(),
-                };
-                self.shard.handle_request(context, log, request, age);
+        let event = log.handle_event(context, now, event);
+        match event.and_then(|event| self.shard.handle_event(context, log, event)) {
+            Some(Event::Message(peer, Envelope { round, message })) => {
+                (self.coordinator).observe_message(context, peer, round, &message);
+                if round == context.round
+                    && let Some(message) = self.shard.handle_message(context, log, peer, message)
+                {
+                    self.coordinator.handle_message(context, peer, message);
+                }
             }
-        }
-    }
-
-    fn handle_envelope(&mut self, peer: NodeId, Envelope { round, message }: Envelope) {
-        let (context, log, shard) = (&mut self.context, &mut self.log, &mut self.shard);
-        if !context.peers().contains(peer) {
-            return;
-        }
-        log.peers.handle_activity(context, peer, round);
-        (self.coordinator).observe_message(context, peer, round, &message);
-        if round != context.round {
-            return;
-        }
-        if let Message::Heartbeat(heartbeat) = &message {
-            shard.handle_heartbeat(context, peer, heartbeat);
-        }
-        let get_view = |context: &Context| shard.get_view(context);
-        if let Some(message) = log.handle_message(context, get_view, peer, message)
-            && let Some(message) = shard.handle_message(context, log, peer, message)
-        {
-            self.coordinator.handle_message(context, peer, message);
+            Some(Event::JobDone(output)) => self.handle_output(output.into_output()),
+            _ => {}
         }
     }
 
@@ -233,8 +191,7 @@ impl Replica {
 
     /// Advances every part, and returns what the host has to do.
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
-        self.context.now = now;
-        self.context.reset_wakeup();
+        self.context.start_poll(now);
         if !self.has_ended {
             self.log.start_poll(&mut self.context);
             self.take_synced_batches();
@@ -261,22 +218,19 @@ impl Replica {
         }
     }
 
-    /// Applies the log to both ledgers. They share it, so a directive or a decision takes effect in
-    /// the other ledger at the position of the record that caused it.
+    /// Applies the log to both ledgers. They share it, so both count the same votes, and a
+    /// directive takes effect at the position of the record that caused it.
     fn apply_entries(&mut self) {
         let (context, log) = (&mut self.context, &mut self.log);
         let (coordinator, shard) = (&mut self.coordinator, &mut self.shard);
         while let Some(block) = log.entries.apply_records(|position, record| {
-            let Some(directives) = coordinator.apply_record(context, position, record) else {
-                return false;
-            };
-            for directive in directives {
-                shard.apply_directive(directive);
+            let is_applied = coordinator.try_apply_record(context, position, record);
+            if is_applied {
+                shard.apply_record(context, position, record);
+                (coordinator.get_directive().into_iter())
+                    .for_each(|directive| shard.apply_directive(directive));
             }
-            if let Some(decision) = shard.apply_record(context, position, record) {
-                coordinator.apply_decision(decision);
-            }
-            true
+            is_applied
         }) {
             shard.apply_block(context, log, block);
         }
@@ -299,9 +253,10 @@ impl Replica {
         shard.publish_submissions(context, log);
         coordinator.erase_unneeded_secrets(context);
         shard.execute_blocks(context, log);
-        coordinator.perform_duties(context, log, shard);
-        let view = shard.get_view(context);
-        log.exchange_batches(context, &view, shard.are_workers_busy(context));
+        coordinator.decrypt_totals(context, log, shard);
+        coordinator.perform_duties(context, log);
+        coordinator.prepare_checkpoint(context, log, shard);
+        shard.exchange_batches(context, log);
         shard.answer_requests(context, log);
     }
 
@@ -312,9 +267,7 @@ impl Replica {
             has_key_share: self.coordinator.has_key_share(),
             receipt_delay: self.shard.report_delay(context, log),
             uptime: self.shard.get_uptime_report(),
-            height: log.consensus.height(),
-            is_recovering: log.consensus.is_recovering() || context.has_stalled_directory(),
-            credit: log.mempool.grant_credit(context, &log.peers),
+            ..log.create_own_state(context)
         };
         log.peers.send_heartbeats(context, &state);
     }
@@ -336,6 +289,6 @@ impl Replica {
     pub(crate) fn open_set(&mut self, deadline: crate::Deadline) {
         let stage = crate::seam::Stage::Open(deadline);
         self.coordinator.ledger_mut().stage = stage;
-        self.shard.ledger_mut().set_stage(stage);
+        (self.shard).apply_directive(stage.to_directive(false).expect("the stage is open"));
     }
 }

@@ -1,22 +1,25 @@
 //! Everything that passes between the [`coordinator`](crate::coordinator) and a
 //! [`shard`](crate::shard). Neither names the other, and every value here is owned.
 //!
-//! | Value | From | Takes effect |
+//! | Value | From | Says |
 //! |---|---|---|
-//! | [`Directive`] | The coordinator's ledger | At one position of the shard's log, on every node |
-//! | [`Decision`] | The shard's ledger | At one position of the control log, on every node |
-//! | [`ControlReport`], [`FinalDeadline`] | This node's coordinator | On arrival |
-//! | [`CloseReport`], [`ShardStatus`], [`ShardSource`] | This node's shard | On arrival |
+//! | [`Directive`] | The control log | Which set is open, until when, and whether it is closed. It takes effect at one position of the shard's log. |
+//! | [`ControlReport`] | This firm's coordinator | The terms, the keys, the result and the latest directive |
+//! | [`CloseReport`], [`ShardStatus`] | This firm's shard | Whether it had an outage and has sealed; its counts |
+//! | [`FinalDeadline`] | The coordinator | That nothing delays this node's seal |
+//! | [`ShardSource`] | The shard, on request | The accepted set, its totals and its batches |
+//!
+//! Each report is a whole state, so one that is lost, repeated or from before a restart does no harm.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    ClosedSet, Digest, ItemKind, Manifest, PublishedResult, Timestamp, VerifiedRound,
+    ClosedSet, Decision, Digest, Directive, ItemKind, Manifest, PublishedResult, Timestamp,
+    VerifiedRound,
 };
 
 use crate::execution::{ClosedBids, Totals};
-use crate::log::Position;
 use crate::{AcceptedItems, Deadline};
 
 /// What a log allows at its current position. Stages only move forward.
@@ -57,65 +60,66 @@ impl Stage {
         matches!(self, Self::Cancelled(_))
     }
 
-    /// Returns the stage that follows the closing of the set of `kind`.
-    pub fn from_closed_set(kind: ItemKind) -> Self {
-        match kind {
-            ItemKind::Bid => Self::BidsClosed,
-            ItemKind::Claim => Self::ClaimsClosed,
+    /// Returns the directive that puts a shard into this stage. `is_released` applies to open bids.
+    pub fn to_directive(self, is_released: bool) -> Option<Directive> {
+        Some(match self {
+            Self::Preparing => return None,
+            Self::Open(Deadline { kind, time }) => match kind {
+                ItemKind::Bid => Directive::OpenBids {
+                    close_time: time,
+                    is_released,
+                },
+                ItemKind::Claim => Directive::OpenClaims(time),
+            },
+            Self::BidsClosed => Directive::CloseBids,
+            Self::ClaimsClosed => Directive::CloseClaims,
+            Self::Cancelled(digest) => Directive::Cancel(digest),
+        })
+    }
+}
+
+impl From<Directive> for Stage {
+    fn from(directive: Directive) -> Self {
+        let open = |kind, time| Self::Open(Deadline { kind, time });
+        match directive {
+            Directive::OpenBids { close_time, .. } => open(ItemKind::Bid, close_time),
+            Directive::CloseBids => Self::BidsClosed,
+            Directive::OpenClaims(time) => open(ItemKind::Claim, time),
+            Directive::CloseClaims => Self::ClaimsClosed,
+            Directive::Cancel(digest) => Self::Cancelled(digest),
         }
     }
-
-    /// Moves the deadline to `time`, if a set is open.
-    pub fn move_deadline(&mut self, time: Timestamp) {
-        if let Self::Open(deadline) = self {
-            deadline.time = time;
-        }
-    }
 }
 
-/// What the control log has decided for every shard.
-#[derive(Clone)]
-pub(crate) enum Directive {
-    /// The terms. Their keys are not certified yet.
-    Adopt(Arc<Manifest>),
-    /// Bids count from here on.
-    OpenBids(Arc<VerifiedRound>),
-    /// The new close of bidding. It voids the seals and the votes on an outage.
-    Extend(Timestamp),
-    /// An outage at the current close no longer delays the seal.
-    Release,
-    /// Claims count from here on, until at least this time.
-    OpenClaims(Timestamp),
-    /// The proposal with this digest has ended the round.
-    Cancel(Digest),
-}
-
-/// What a shard's log has decided, with the records that prove it.
-pub(crate) enum Decision {
-    /// The shard had an outage at `close_time`. Each later vote repeats this, with one more record.
-    Outage {
-        close_time: Timestamp,
-        votes: Vec<Position>,
-    },
-    /// No further item of `kind` counts.
-    Closed {
-        kind: ItemKind,
-        seals: Vec<Position>,
-    },
-}
-
-/// What the coordinator knows ahead of its log. A restarted shard serves clients with it at once.
+/// What a coordinator tells its firm's shards.
 #[derive(Clone, Default)]
-pub(crate) struct ControlReport {
+pub struct ControlReport {
+    /// The state of the control log.
+    pub(crate) directive: Option<Directive>,
+    /// The adopted manifest, and its close of bidding including extensions.
+    pub(crate) terms: Option<(Arc<Manifest>, Timestamp)>,
     /// The certified round, from the log or from an earlier run.
-    pub round: Option<Arc<VerifiedRound>>,
+    pub(crate) round: Option<Arc<VerifiedRound>>,
     /// The close of bidding after every ordered extension, while the log is being replayed.
-    pub ordered_close_time: Option<Timestamp>,
+    pub(crate) ordered_close_time: Option<Timestamp>,
     /// The certified result, which claims are checked against.
-    pub result: Option<Arc<PublishedResult>>,
+    pub(crate) result: Option<Arc<PublishedResult>>,
 }
 
-/// No hold and no undecided amendment can move this deadline any more, so the shard may seal it.
+impl ControlReport {
+    pub(crate) fn manifest(&self) -> Option<&Manifest> {
+        Some(&self.terms.as_ref()?.0)
+    }
+}
+
+/// What a shard tells its firm's coordinator.
+#[derive(Clone, Copy, Default)]
+pub struct ShardReport {
+    pub(crate) close: Option<CloseReport>,
+    pub(crate) status: ShardStatus,
+}
+
+/// No hold and no undecided amendment can move this deadline any more, so this node may seal it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct FinalDeadline(pub Deadline);
 
@@ -138,15 +142,28 @@ pub(crate) struct CloseReport {
     /// When admission ends. For claims, time without a quorum moves that past `deadline`.
     pub admission_end: Timestamp,
     pub outage: Outage,
+    /// Whether the shard's log has a quorum's seals of `deadline`.
+    pub is_sealed: bool,
     /// The time with a quorum since the close of bidding.
     pub quorum_uptime: Duration,
 }
 
+impl CloseReport {
+    /// Returns what the shard's log has decided about `deadline`.
+    pub fn list_decisions(&self) -> impl Iterator<Item = Decision> + use<> {
+        let Deadline { kind, time } = self.deadline;
+        let outage = (self.outage == Outage::Confirmed).then_some(Decision::Outage(time));
+        outage
+            .into_iter()
+            .chain(self.is_sealed.then_some(Decision::Sealed(kind, time)))
+    }
+}
+
 /// A shard's part of [`NodeStatus`](tally_protocol::api::NodeStatus).
+#[derive(Clone, Copy, Default)]
 pub(crate) struct ShardStatus {
     /// The end of the claim period when the shard last had a quorum.
     pub claim_deadline: Option<Timestamp>,
-    pub seal_count: usize,
     pub accepted_bid_count: usize,
     pub accepted_claim_count: usize,
     pub refused_count: usize,
@@ -155,6 +172,23 @@ pub(crate) struct ShardStatus {
     pub is_resuming: bool,
     /// The height of a block whose verification contradicts its imported or restored outcomes.
     pub diverged_height: Option<u64>,
+}
+
+impl ShardStatus {
+    /// Returns the status of two shards together.
+    pub fn combine(self, other: Self) -> Self {
+        Self {
+            claim_deadline: self.claim_deadline.max(other.claim_deadline),
+            accepted_bid_count: self.accepted_bid_count + other.accepted_bid_count,
+            accepted_claim_count: self.accepted_claim_count + other.accepted_claim_count,
+            refused_count: self.refused_count + other.refused_count,
+            turned_away_carrier_count: self.turned_away_carrier_count
+                + other.turned_away_carrier_count,
+            unverified_count: self.unverified_count + other.unverified_count,
+            is_resuming: self.is_resuming || other.is_resuming,
+            diverged_height: self.diverged_height.or(other.diverged_height),
+        }
+    }
 }
 
 /// Builds the set of the accepted bids. It sorts every lane, so it belongs in a job.

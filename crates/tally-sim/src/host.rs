@@ -21,9 +21,9 @@ use crate::{Damage, Fault, Promise, Random, Scenario, SyncSide, Violation};
 const MAX_POLL_DELAY: Duration = Duration::from_millis(2);
 /// That of the production host's timers.
 pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
-const HEARTBEAT_INTERVAL_MS: u64 = 300;
+pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 300;
 const SNAPSHOT_INTERVAL_MS: u64 = 1_000;
-const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
+pub(crate) const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
 
 /// Something that happens to one node. `generation` discards what an earlier replica started.
 pub(crate) enum HostTask {

@@ -29,6 +29,7 @@ mod network;
 mod queue;
 mod report;
 mod scenario;
+mod shards;
 mod simulation;
 mod workload;
 
@@ -40,6 +41,7 @@ pub use scenario::{
     Damage, Fault, FaultEnd, Milestone, RoundPlan, Scenario, ScheduledFault, SyncSide, Trigger,
     select_nodes,
 };
+pub use shards::{Amendment, LogId, MachineFault, MachineFaultKind, ShardScenario};
 pub use tally_history::{Promise, Violation};
 
 type Random = rand_chacha::ChaCha8Rng;
@@ -47,27 +49,38 @@ type Random = rand_chacha::ChaCha8Rng;
 impl Scenario {
     /// Simulates this scenario, and returns the first violation of a promise if there is one.
     pub fn run(&self) -> Result<Report, Violation> {
-        catch_unwind(AssertUnwindSafe(|| simulation::Simulation::new(self).run())).unwrap_or_else(
-            |panic| {
-                let text = panic.downcast_ref::<String>().map(String::as_str);
-                let text = text
-                    .or(panic.downcast_ref::<&str>().copied())
-                    .unwrap_or_default();
-                Err(Violation {
-                    promise: Promise::HostContract,
-                    message: format!("panic: {text}"),
-                })
-            },
-        )
+        catch_panic(|| simulation::Simulation::new(self).run())
     }
+}
+
+/// Returns a panic of `run` as a violation.
+fn catch_panic(run: impl FnOnce() -> Result<Report, Violation>) -> Result<Report, Violation> {
+    catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text
+            .or(panic.downcast_ref::<&str>().copied())
+            .unwrap_or_default();
+        Err(Violation {
+            promise: Promise::HostContract,
+            message: format!("panic: {text}"),
+        })
+    })
 }
 
 /// Runs the scenario that `seed` generates. The error says how to reproduce the failure.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
-    Scenario::generate(seed).run().map_err(|violation| {
-        let command = format!(
-            "cargo run --release -p tally-sim -- --first-seed {seed} --count 1 --log tally=info"
-        );
-        format!("seed {seed}: {violation}\n  reproduce: {command}")
-    })
+    (Scenario::generate(seed).run()).map_err(|violation| describe_failure(seed, "", &violation))
+}
+
+/// Like [`run_seed`], for the [`ShardScenario`] that `seed` generates.
+pub fn run_shard_seed(seed: u64) -> Result<Report, String> {
+    let result = ShardScenario::generate(seed).run();
+    result.map_err(|violation| describe_failure(seed, "--shards ", &violation))
+}
+
+fn describe_failure(seed: u64, options: &str, violation: &Violation) -> String {
+    let command = format!(
+        "cargo run --release -p tally-sim -- {options}--first-seed {seed} --count 1 --log tally=info"
+    );
+    format!("seed {seed}: {violation}\n  reproduce: {command}")
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 
 use tally_protocol::Digest;
-use tally_sim::{Report, Scenario, run_seed};
+use tally_sim::{Report, Scenario, ShardScenario, run_seed, run_shard_seed};
 use tracing_subscriber::EnvFilter;
 
 /// The allocator of the node.
@@ -47,7 +47,13 @@ struct Arguments {
     /// Print a hash of each passing seed's messages. A refactoring must not change any.
     #[arg(long)]
     print_digests: bool,
+    /// Simulate coordinators and 1 to 4 shards on separate logs, up to the closed set of bids.
+    #[arg(long, conflicts_with = "minimize")]
+    shards: bool,
 }
+
+/// Runs the scenario of a seed.
+type RunSeed = fn(u64) -> Result<Report, String>;
 
 fn main() -> ExitCode {
     let Arguments {
@@ -59,10 +65,16 @@ fn main() -> ExitCode {
         log,
         minimize,
         print_digests,
+        shards,
     } = Arguments::parse();
+    let run: RunSeed = if shards { run_shard_seed } else { run_seed };
+    let describe_seed = |seed| match shards {
+        true => format!("{:?}", ShardScenario::generate(seed)),
+        false => format!("{:?}", Scenario::generate(seed)),
+    };
     let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
     if let Some(text) = filter {
-        seeds.retain(|seed| format!("{:?}", Scenario::generate(*seed)).contains(&text));
+        seeds.retain(|seed| describe_seed(*seed).contains(&text));
     }
     let count = seeds.len();
     if minimize {
@@ -72,14 +84,14 @@ fn main() -> ExitCode {
         enable_logging(&filter);
         seeds
             .iter()
-            .for_each(|seed| println!("{:?}", Scenario::generate(*seed)));
+            .for_each(|seed| println!("{}", describe_seed(*seed)));
     }
     let start = Instant::now();
     let thread_count = threads
         .or(std::thread::available_parallelism().ok())
         .map_or(1, NonZero::get);
     let (mut times, reports): (Vec<_>, Vec<_>) =
-        run_seeds(seeds, thread_count, Duration::from_secs(timeout_s))
+        run_seeds(run, seeds, thread_count, Duration::from_secs(timeout_s))
             .into_iter()
             .unzip();
     if print_digests {
@@ -130,9 +142,9 @@ fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
 }
 
 /// Runs `seed` on a thread of its own, which is detached after `timeout`.
-fn run_with_timeout(seed: u64, timeout: Duration) -> Result<Report, String> {
+fn run_with_timeout(run: RunSeed, seed: u64, timeout: Duration) -> Result<Report, String> {
     let (sender, receiver) = mpsc::channel();
-    std::thread::spawn(move || _ = sender.send(run_seed(seed)));
+    std::thread::spawn(move || _ = sender.send(run(seed)));
     (receiver.recv_timeout(timeout)).unwrap_or_else(|error| {
         Err(format!(
             "seed {seed} has no report within {timeout:?}: {error}"
@@ -144,6 +156,7 @@ fn run_with_timeout(seed: u64, timeout: Duration) -> Result<Report, String> {
 ///
 /// It uses no Rayon pool: a worker that waits for an audit would start further seeds on its stack.
 fn run_seeds(
+    run: RunSeed,
     seeds: Vec<u64>,
     thread_count: usize,
     timeout: Duration,
@@ -152,7 +165,8 @@ fn run_seeds(
     let take_seed = || seeds.lock().ok()?.next();
     let run_and_print = |seed| {
         let start = Instant::now();
-        let report = run_with_timeout(seed, timeout).inspect_err(|failure| println!("{failure}"));
+        let report =
+            run_with_timeout(run, seed, timeout).inspect_err(|failure| println!("{failure}"));
         Some(((start.elapsed(), seed), report.ok()?))
     };
     let run_worker = || {

@@ -1,5 +1,5 @@
 //! Which deadline a node works to, and what it admits and collects until then (replication.md,
-//! section 5.2).
+//! sections 5.1 and 5.5).
 
 use std::time::Duration;
 
@@ -48,7 +48,7 @@ impl Schedule {
     }
 
     /// Updates `meter`, and moves the end of the claims to when the node will have had a quorum for
-    /// the claim period (replication.md, section 5.6).
+    /// the claim period (replication.md, section 5.4).
     pub fn update_claim_period(
         &mut self,
         context: &mut Context,
@@ -105,8 +105,12 @@ pub(super) fn find_reported_expiry(
     context: &Context,
     environment: &Environment,
 ) -> Option<Timestamp> {
-    let Environment { ledger, log, .. } = environment;
-    let manifest = (ledger.manifest()).filter(|_| ledger.stage() == Stage::Preparing)?;
+    let Environment {
+        ledger,
+        control,
+        log,
+    } = environment;
+    let manifest = (control.manifest()).filter(|_| ledger.stage() == Stage::Preparing)?;
     let deadline = (log.peers).find_reported_deadline(context.committee().weak_quorum())?;
     (deadline.kind == ItemKind::Bid).then(|| deadline.time + manifest.grace())
 }

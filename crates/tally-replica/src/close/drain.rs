@@ -1,5 +1,5 @@
 //! Drains the announced batches of one deadline, gets the certified ones ordered, and publishes this
-//! node's seal (replication.md, sections 5.3 and 5.5). [`State`] has the transitions.
+//! node's seal (replication.md, section 5.2). [`State`] has the transitions.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! The clock of the drain's timeouts (replication.md, section 5.3). It stops during a pause, and while a
+//! The clock of the drain's timeouts (replication.md, section 5.2). It stops during a pause, and while a
 //! node awaits a batch without a quorum that can send batches. So neither uses up the time in which announced batches can arrive.
 
 use std::time::Duration;

@@ -1,21 +1,24 @@
 //! Counts a node's time with a quorum for one deadline, and stores its [`Uptime`] (replication.md,
-//! section 5.4). The outage hold and the claim period both run on that time.
+//! section 5.3). The outage hold and the claim period both run on that time.
 
 use std::time::Duration;
 
-use tally_protocol::ItemKind;
+use bytes::Bytes;
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::{ItemKind, Timestamp};
 
 use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION, MIN_WRITE_INTERVAL, Uptime};
 use crate::clock::{find_nth_highest, get_interval};
 use crate::context::Context;
 use crate::log::Log;
+use crate::{Deadline, UptimeReport};
 
 /// Replaces [`MIN_WRITE_INTERVAL`] within [`FINAL_WINDOW`], where a lost second would be half an outage.
 const FINAL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WRITES_PER_PERIOD: u32 = 1_000;
 
-pub(super) struct UptimeMeter {
-    pub uptime: Uptime,
+pub(crate) struct UptimeMeter {
+    pub(super) uptime: Uptime,
     /// The time with a quorum that is waited for: the outage hold, or the claim period.
     pub period: Duration,
     last_update: Option<Duration>,
@@ -28,7 +31,7 @@ pub(super) struct UptimeMeter {
 }
 
 impl UptimeMeter {
-    pub fn new(uptime: Uptime, period: Duration) -> Self {
+    pub(super) fn new(uptime: Uptime, period: Duration) -> Self {
         Self {
             uptime,
             period,
@@ -37,6 +40,21 @@ impl UptimeMeter {
             had_quorum: false,
             last_write: None,
         }
+    }
+
+    /// Returns a meter for the time with a quorum alone. It resumes from the stored `records`.
+    pub fn load(records: &[Bytes], deadline: Deadline, period: Duration) -> Self {
+        let mut uptimes =
+            (records.iter()).filter_map(|bytes| decode_versioned::<Uptime>(bytes).ok());
+        let stored = uptimes.rfind(|uptime| uptime.deadline == deadline);
+        Self::new(
+            stored.unwrap_or(Uptime::new(deadline, Timestamp(0))),
+            period,
+        )
+    }
+
+    pub fn get_report(&self) -> UptimeReport {
+        self.uptime.get_report()
     }
 
     /// Whether it has been updated in this run.

@@ -34,7 +34,7 @@ use tally_protocol::{ItemKind, NodeId, Timestamp, VerifiedRound};
 
 use self::deadline::{Schedule, create_collecting_view, find_deadline, find_reported_expiry};
 use self::drain::Drain;
-use self::meter::UptimeMeter;
+pub(crate) use self::meter::UptimeMeter;
 use self::opening::Opening;
 use self::outage::OutageMonitor;
 use self::uptime::Uptime;
@@ -109,7 +109,7 @@ impl Close {
         }
     }
 
-    pub fn get_close_report(&self) -> Option<CloseReport> {
+    pub fn get_close_report(&self, ledger: &ShardLedger) -> Option<CloseReport> {
         self.set.as_ref().map(|set| CloseReport {
             deadline: set.schedule.deadline,
             admission_end: set.schedule.admission_end,
@@ -117,6 +117,7 @@ impl Close {
                 .monitor
                 .as_ref()
                 .map_or(Outage::RuledOut, OutageMonitor::outage),
+            is_sealed: ledger.is_sealed() && ledger.deadline() == Some(set.schedule.deadline),
             quorum_uptime: set.meter.uptime.quorum_uptime(),
         })
     }
@@ -128,7 +129,7 @@ impl Close {
     }
 
     pub fn get_uptime_report(&self) -> Option<UptimeReport> {
-        self.set.as_ref().map(|set| set.meter.uptime.get_report())
+        self.set.as_ref().map(|set| set.meter.get_report())
     }
 
     pub fn add_downtime_report(&mut self, context: &Context, peer: NodeId, report: DowntimeReport) {
@@ -161,7 +162,7 @@ impl Close {
         self.reported_expiry = find_reported_expiry(context, environment);
         if log.connectivity.is_synchronized {
             self.synchronized_at = context.get_time();
-            if ledger.manifest().is_none() {
+            if environment.control.terms.is_none() {
                 self.opening = Opening::new(self.synchronized_at);
             }
         }
@@ -188,7 +189,7 @@ impl Close {
         let Environment { ledger, log, .. } = environment;
         self.opening
             .update_allowance(context, log.connectivity.has_quorum);
-        if let Some(time) = ledger.close_time()
+        if let Some((_, time)) = environment.control.terms
             && ledger.stage() == Stage::Preparing
             && self.stored_uptimes.is_empty()
         {

@@ -1,4 +1,4 @@
-//! Measures how much of the time without the round's keys is not downtime (replication.md, section 5.4).
+//! Measures how much of the time without the round's keys is not downtime (replication.md, section 5.3).
 
 use std::time::Duration;
 

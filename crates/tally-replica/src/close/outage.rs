@@ -1,5 +1,5 @@
 //! Decides whether this shard had an outage at the close of bidding: measures whether the node could
-//! take bids, compares that with its peers' reports, and votes (replication.md, section 5.4).
+//! take bids, compares that with its peers' reports, and votes (replication.md, section 5.3).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -1,4 +1,4 @@
-//! The state machine of one deadline, as a pure function (replication.md, section 5.3).
+//! The state machine of one deadline, as a pure function (replication.md, section 5.2).
 
 use std::time::Duration;
 

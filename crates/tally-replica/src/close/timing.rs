@@ -1,4 +1,4 @@
-//! The timeouts of a close, all derived from the manifest's `grace` (replication.md, section 5.8).
+//! The timeouts of a close, all derived from the manifest's `grace` (replication.md, section 5.7).
 
 use std::time::Duration;
 

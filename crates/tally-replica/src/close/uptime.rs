@@ -1,5 +1,5 @@
 //! Measures, across restarts, whether this node could take bids before a deadline, and for how long
-//! it has had a quorum (replication.md, sections 5.4 and 5.6).
+//! it has had a quorum (replication.md, sections 5.3 and 5.4).
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! Holds the round after an outage, and decides when a deadline is final (replication.md, section 5.4).
+//! Holds the round after an outage, and decides when a deadline is final (replication.md, section 5.3).
 
 use std::time::Duration;
 
@@ -45,7 +45,7 @@ impl HoldTimer {
             self.hold = Hold::Undecided;
         } else if let Some(terms) = &ledger.terms
             && report.outage == Outage::Confirmed
-            && ledger.hold.is_in_force()
+            && ledger.ballot.is_held()
         {
             let period = Duration::from_millis(terms.manifest.outage_hold_ms);
             let remaining = period.saturating_sub(report.quorum_uptime);

@@ -8,6 +8,7 @@ mod approval;
 mod commands;
 mod delayed_amendments;
 mod hold;
+mod shards;
 mod status;
 mod status_certifier;
 
@@ -16,13 +17,14 @@ use std::sync::Arc;
 
 use tally_crypto::threshold::KeyShare;
 use tally_protocol::{
-    Certificate, Checkpoint, Digest, NodeId, PublishedResult, Record, RoundId, Signed, Timestamp,
-    VerifiedRound,
+    Certificate, Checkpoint, Digest, Directive, NodeId, PublishedResult, Record, RoundId, Signed,
+    Timestamp, VerifiedRound,
 };
 
 use self::approval::Approval;
 pub(crate) use self::approval::ManifestCheck;
 use self::hold::{Hold, HoldTimer};
+pub(crate) use self::shards::ShardTracker;
 pub use self::status::MAX_ENDED_ROUNDS;
 use self::status_certifier::StatusCertifier;
 use crate::checkpoint::{Checkpointer, FinalPlan};
@@ -32,7 +34,7 @@ use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::job_output::CoordinatorOutput;
 use crate::ledger::{ExtensionPreview, Ledger, VerifiedDealing};
 use crate::log::{Log, Position};
-use crate::seam::{CloseReport, ControlReport, Decision, Directive, FinalDeadline, ShardSource};
+use crate::seam::{CloseReport, ControlReport, FinalDeadline, ShardSource};
 use crate::{ArchivePlan, Batch, BatchId, Directory, Message, StoredState};
 
 pub(crate) struct Coordinator {
@@ -102,9 +104,16 @@ impl Coordinator {
         self.secrets.get_key_share(keys.statement.dealers).cloned()
     }
 
+    pub fn get_directive(&self) -> Option<Directive> {
+        self.ledger.get_directive()
+    }
+
     pub fn get_control_report(&self) -> ControlReport {
         let stored_result = || self.checkpointer.plan.as_ref()?.result.clone();
         ControlReport {
+            directive: self.get_directive(),
+            terms: (self.ledger.terms.as_ref())
+                .map(|terms| (terms.manifest.clone(), terms.close_time)),
             round: self.get_round(),
             ordered_close_time: self.extension_preview.close_time(),
             result: self.decryption.result.clone().or_else(stored_result),
@@ -215,19 +224,14 @@ impl Coordinator {
         }
     }
 
-    /// Applies the next `record` of the log, and returns what that directs the shards to do. It returns
-    /// `None` if a job has to check the record first.
-    pub fn apply_record(
+    /// Applies the next `record` of the log, or returns `false` if a job has to check it first.
+    pub fn try_apply_record(
         &mut self,
         context: &mut Context,
         position: Position,
         record: &Signed<Record>,
-    ) -> Option<Vec<Directive>> {
-        self.ledger.apply_record(context, position, record)
-    }
-
-    pub fn apply_decision(&mut self, decision: Decision) {
-        self.ledger.apply_decision(decision);
+    ) -> bool {
+        self.ledger.try_apply(context, position, record)
     }
 
     /// Updates what a restarted shard needs, after the entries of `log` are applied.
@@ -251,6 +255,16 @@ impl Coordinator {
         is_final.then_some(FinalDeadline(report?.deadline))
     }
 
+    /// Votes on the close of `shards` that have logs of their own. On a shared log, the shard's votes
+    /// are also the coordinator's.
+    pub fn close_shards(&mut self, context: &mut Context, log: &Log, shards: &mut ShardTracker) {
+        let report = shards.update_close(context, log, &self.ledger);
+        let final_deadline = self.handle_close_report(context, report);
+        if let Some(report) = report.filter(|_| log.is_current()) {
+            shards.publish_votes(context, &self.ledger, &report, final_deadline);
+        }
+    }
+
     /// Erases the secrets of an abandoned attempt, or of a round that needs no further decryption.
     pub fn erase_unneeded_secrets(&mut self, context: &mut Context) {
         (self.secrets).enter_attempt(context, self.ledger.key_generation.attempt);
@@ -269,16 +283,8 @@ impl Coordinator {
         self.repair.cancel_attempt();
     }
 
-    /// Decrypts, answers proposals, generates or repairs keys, and prepares the checkpoint.
-    pub fn perform_duties(
-        &mut self,
-        context: &mut Context,
-        log: &mut Log,
-        shard: &dyn ShardSource,
-    ) {
-        if log.is_ready() {
-            self.decrypt_totals(context, log, shard);
-        }
+    /// Answers proposals, and generates or repairs keys.
+    pub fn perform_duties(&mut self, context: &mut Context, log: &Log) {
         // A duty that acted on an old state of the ledger could replace good secrets.
         if !log.is_current() {
             return;
@@ -289,10 +295,25 @@ impl Coordinator {
             (self.approval).answer_proposals(context, &self.ledger, self.hold_timer.hold());
         }
         self.maintain_key_share(context, log);
-        (self.checkpointer).prepare_checkpoint(context, &self.ledger, shard, &self.decryption);
     }
 
-    fn decrypt_totals(&mut self, context: &mut Context, log: &mut Log, shard: &dyn ShardSource) {
+    pub fn prepare_checkpoint(
+        &mut self,
+        context: &mut Context,
+        log: &Log,
+        shard: &dyn ShardSource,
+    ) {
+        if log.is_current() {
+            (self.checkpointer).prepare_checkpoint(context, &self.ledger, shard, &self.decryption);
+        }
+    }
+
+    pub fn decrypt_totals(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        shard: &dyn ShardSource,
+    ) {
         let Self {
             ledger,
             secrets,
@@ -300,6 +321,7 @@ impl Coordinator {
             ..
         } = self;
         if let (Some(round), Some(keys)) = (&ledger.round, &ledger.key_generation.keys)
+            && log.is_ready()
             && !ledger.is_cancelled()
             && !decryption.is_finished()
         {

@@ -237,7 +237,7 @@ impl Coordinator {
                 Some(HOLD_REASON.to_owned())
             }
             Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
-                describe("seals", shard.seal_count)
+                describe("seals", self.ledger.ballot.seals.len())
             }
             Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(
                 "{} nodes hold no key share; the exchange can void the round{}",

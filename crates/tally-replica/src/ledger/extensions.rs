@@ -1,5 +1,5 @@
 //! Finds the close of bidding that the ledger will have once it has applied the ordered records. It may
-//! take long to verify the dealings before an extension (replication.md, section 5.2).
+//! take long to verify the dealings before an extension (replication.md, section 5.5).
 
 use tally_protocol::{Motion, RecordBody, Timestamp, VerifiedRound};
 
@@ -48,9 +48,9 @@ impl ExtensionPreview {
             stage: ledger.stage,
             terms: (ledger.terms.clone()).or_else(|| Terms::new(&round.certified().manifest)),
             proposals,
-            hold: ledger.hold,
             ..Ledger::default()
         };
+        copy.ballot.is_released = ledger.ballot.is_released;
         for (position, record) in entries.iterate_records() {
             match &record.statement.body {
                 body @ RecordBody::Propose(signed) if is_proposed(body) => {

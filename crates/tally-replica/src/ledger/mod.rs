@@ -1,12 +1,10 @@
 //! The coordinator's state machine: applies the ordered records of proposals, key generation, the
 //! hold and the result (replication.md, sections 4 to 6).
 //!
-//! Its state is a function of the log and of the shard's [`Decision`]s in it, so it is the same on
-//! every node.
+//! Its state is a function of the log alone, so it is the same on every node.
 
 mod endorsements;
 mod extensions;
-mod hold;
 mod key_generation;
 mod proposals;
 mod succession;
@@ -21,23 +19,23 @@ use std::time::Duration;
 use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
-    CertifiedRound, Conclusion, Digest, Format, ItemKind, LaneIndex, Manifest, Motion, NodeId,
-    Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed, SignedProposal,
-    Timestamp, VerifiedRound, is_valid_withdrawal,
+    CertifiedRound, Conclusion, Digest, Directive, Format, ItemKind, LaneIndex, Manifest, Motion,
+    NodeId, NodeSet, Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed,
+    SignedProposal, Timestamp, VerifiedRound, is_valid_withdrawal,
 };
 
 pub(crate) use self::endorsements::Endorsements;
 pub(crate) use self::extensions::ExtensionPreview;
-use self::hold::HoldState;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
 use self::succession::Successors;
 pub(crate) use self::succession::check_candidate;
 use self::voiding::Voiding;
+use crate::ballot::Ballot;
 use crate::context::Context;
 use crate::log::Position;
+use crate::seam::Outage;
 pub(crate) use crate::seam::Stage;
-use crate::seam::{Decision, Directive};
 use crate::{BatchId, Deadline};
 
 /// The adopted manifest.
@@ -91,7 +89,10 @@ pub(crate) struct Ledger {
     pub key_endorsements: Endorsements<RoundKeys>,
     pub round: Option<Arc<VerifiedRound>>,
     sealed_set: Option<SealedSet>,
-    pub hold: HoldState,
+    /// The votes on the open deadline.
+    pub ballot: Ballot,
+    /// The nodes at which its hold has expired.
+    expiry_signers: NodeSet,
     /// They are final once the set of bids is closed, unless a void follows.
     pub events: RoundEvents,
     result_endorsements: Endorsements<ResultSummary>,
@@ -99,8 +100,6 @@ pub(crate) struct Ledger {
     pub claim_deadline: Option<Timestamp>,
     /// The records that belong in the archive.
     transcript: BTreeSet<Position>,
-    /// What the record that is being applied directs the shards to do.
-    directives: Vec<Directive>,
     dealing_check: DealingCheck,
 }
 
@@ -112,6 +111,11 @@ impl Ledger {
     /// Returns whether no further item of `kind` can count.
     pub fn is_closed(&self, kind: ItemKind) -> bool {
         self.stage.is_closed(kind)
+    }
+
+    /// Returns the state that the shards follow.
+    pub fn get_directive(&self) -> Option<Directive> {
+        self.stage.to_directive(self.ballot.is_released)
     }
 
     pub fn sealed_set(&self) -> Option<&SealedSet> {
@@ -192,7 +196,7 @@ impl Ledger {
             }
             // Nodes of 0.3.0 lack these two rules, and apply the logs of version 3 rounds too.
             (Motion::Release { .. }, Some(terms))
-                if terms.manifest.format >= Format::V4 && self.hold.is_released =>
+                if terms.manifest.format >= Format::V4 && self.ballot.is_released =>
             {
                 Err("the outage hold has already ended")
             }
@@ -214,36 +218,8 @@ impl Ledger {
         self.dealing_check = DealingCheck::Done(dealing);
     }
 
-    /// Applies the next `record` of the log, and returns what that directs the shards to do. It returns
-    /// `None` if a job has to check the record first.
-    pub fn apply_record(
-        &mut self,
-        context: &mut Context,
-        position: Position,
-        record: &Signed<Record>,
-    ) -> Option<Vec<Directive>> {
-        (self.try_apply(context, position, record)).then(|| std::mem::take(&mut self.directives))
-    }
-
-    pub fn apply_decision(&mut self, decision: Decision) {
-        match decision {
-            Decision::Outage { close_time, votes } => {
-                self.hold.is_held = true;
-                self.events.held_closes.insert(close_time);
-                self.transcript.extend(votes);
-            }
-            Decision::Closed { kind, seals } => {
-                self.stage = Stage::from_closed_set(kind);
-                if kind == ItemKind::Bid {
-                    self.transcript.extend(seals);
-                    self.sealed_set = Some(SealedSet(()));
-                }
-            }
-        }
-    }
-
     /// Applies `record`, or returns `false` if a job has to check it first.
-    fn try_apply(
+    pub fn try_apply(
         &mut self,
         context: &mut Context,
         position: Position,
@@ -290,15 +266,16 @@ impl Ledger {
                 self.proposals.add_objection(proposal, node, reason)
             }
             RecordBody::HoldExpired { close_time } => {
-                if self.is_bidding_until(*close_time)
-                    && self.hold.add_expiry(context.committee(), node)
-                {
-                    self.hold.is_released = true;
-                    self.directives.push(Directive::Release);
+                if self.is_bidding_until(*close_time) {
+                    self.expiry_signers.insert(node);
+                    self.ballot.is_released |=
+                        self.expiry_signers.len() >= context.committee().weak_quorum();
                 }
             }
-            // The shard's ledger applies these.
-            RecordBody::Seal { .. } | RecordBody::DatedSeal { .. } | RecordBody::Hold { .. } => {}
+            RecordBody::Seal { .. } | RecordBody::DatedSeal { .. } | RecordBody::Hold { .. } => {
+                self.add_vote(context, position, record)
+            }
+            RecordBody::Directive(_) | RecordBody::Decision(..) => {}
             RecordBody::EndorseResult {
                 summary,
                 signature,
@@ -415,24 +392,22 @@ impl Ledger {
         match &proposal.motion {
             Motion::Open(manifest) => {
                 self.terms = Some(Terms::new(manifest)?);
-                self.directives.push(Directive::Adopt(manifest.clone()));
             }
             Motion::Extend { close_time } => {
                 (self.terms.iter_mut()).for_each(|terms| terms.close_time = *close_time);
-                self.stage.move_deadline(*close_time);
-                self.hold = HoldState::default();
-                self.directives.push(Directive::Extend(*close_time));
+                if let Stage::Open(deadline) = &mut self.stage {
+                    deadline.time = *close_time;
+                }
+                (self.ballot, self.expiry_signers) = Default::default();
             }
             Motion::Release { .. } => {
-                self.hold.is_released = true;
-                self.directives.push(Directive::Release);
+                self.ballot.is_released = true;
             }
             Motion::WithdrawLanes { lanes, .. } => {
                 (self.terms.iter_mut()).for_each(|terms| terms.withdrawn_lanes.extend(lanes));
             }
             Motion::Cancel { .. } | Motion::Void { .. } | Motion::LateVoid { .. } => {
                 self.stage = Stage::Cancelled(*digest);
-                self.directives.push(Directive::Cancel(*digest));
                 if proposal.motion.is_void() {
                     self.transcript.extend(&self.voiding.records);
                 }
@@ -456,9 +431,7 @@ impl Ledger {
             )
         {
             tracing::info!(round = %context.round, confirmations = keys.statement.confirmations.len(), "bidding is open");
-            let round = Arc::new(round.with_backend(context.config.backend));
-            self.directives.push(Directive::OpenBids(round.clone()));
-            self.round = Some(round);
+            self.round = Some(Arc::new(round.with_backend(context.config.backend)));
             self.stage = Stage::Open(Deadline {
                 kind: ItemKind::Bid,
                 time: terms.close_time,
@@ -469,6 +442,31 @@ impl Ledger {
     fn is_bidding_until(&self, time: Timestamp) -> bool {
         let kind = ItemKind::Bid;
         self.stage == Stage::Open(Deadline { kind, time })
+    }
+
+    fn add_vote(&mut self, context: &Context, position: Position, record: &Signed<Record>) {
+        let (Some(deadline), Some(terms)) = (self.deadline(), &self.terms) else {
+            return;
+        };
+        let format = terms.manifest.format;
+        (self.ballot).add_vote(context.committee(), format, deadline, position, record);
+        if self.ballot.outage == Outage::Confirmed {
+            self.events.held_closes.insert(deadline.time);
+            self.transcript.extend(self.ballot.holds.values());
+        }
+        if !self.ballot.is_sealed {
+            return;
+        }
+        tracing::info!(round = %context.round, kind = ?deadline.kind, "the set is closed");
+        let seals = std::mem::take(&mut self.ballot).seals;
+        self.stage = match deadline.kind {
+            ItemKind::Bid => {
+                self.transcript.extend(seals.values());
+                self.sealed_set = Some(SealedSet(()));
+                Stage::BidsClosed
+            }
+            ItemKind::Claim => Stage::ClaimsClosed,
+        };
     }
 
     /// Starts the claim period at the median clock of the result's signers, which lies between
@@ -488,7 +486,6 @@ impl Ledger {
             let time =
                 times[times.len() / 2] + Duration::from_millis(terms.manifest.claim_period_ms);
             self.claim_deadline = Some(time);
-            self.directives.push(Directive::OpenClaims(time));
             self.stage = Stage::Open(Deadline {
                 kind: ItemKind::Claim,
                 time,

@@ -8,7 +8,6 @@ use super::*;
 use crate::consensus::OrderedBlock;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::log::EntryQueue;
-use crate::seam::Outage;
 use crate::shard::ShardLedger;
 use crate::{Event, Heartbeat, Limits, Message, Request, RequestId, StoredState, UptimeReport};
 
@@ -56,7 +55,8 @@ fn seals_that_were_in_transit_do_not_end_a_hold() {
         (8..=21, create_seal(2 * HOLD_MS), true),
     ] {
         round.order_records(signers, body.clone());
-        assert_eq!(round.shard_ledger.outage(), Outage::Confirmed);
+        assert!(round.ledger.events.held_closes.contains(&CLOSE_TIME));
+        assert!(!round.shard_ledger.is_sealed());
         assert_eq!(round.ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
     }
 }
@@ -85,8 +85,7 @@ impl HeldRound {
         let terms = ledger.terms.as_mut().expect("the round is open");
         Arc::make_mut(&mut terms.manifest).format = format;
         let mut shard_ledger = ShardLedger::default();
-        shard_ledger.apply_directive(Directive::Adopt(terms.manifest.clone()));
-        shard_ledger.set_stage(ledger.stage);
+        shard_ledger.apply_directive(ledger.get_directive().expect("the round is open"));
         let mut round = Self {
             shard_ledger,
             entries: EntryQueue::default(),
@@ -119,13 +118,10 @@ impl HeldRound {
                 ticket: Default::default(),
             });
             let position = (self.record_count.into(), id);
-            let directives = self.ledger.apply_record(context, position, &record);
-            for directive in directives.expect("the record needs no job") {
-                self.shard_ledger.apply_directive(directive);
-            }
-            if let Some(decision) = self.shard_ledger.apply_record(context, position, &record) {
-                self.ledger.apply_decision(decision);
-            }
+            assert!(self.ledger.try_apply(context, position, &record));
+            (self.shard_ledger).apply_record(context.committee(), position, &record);
+            let directive = self.ledger.get_directive();
+            (self.shard_ledger).apply_directive(directive.expect("the round is open"));
             assert_eq!(self.shard_ledger.stage(), self.ledger.stage);
         }
     }
@@ -260,8 +256,7 @@ fn known_issue_version_3_round_is_released_after_its_hold_has_expired() {
 #[test]
 fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() {
     let mut node = Harness::new(Limits::default(), StoredState::default());
-    let terms = create_open_ledger().terms.expect("the round is open");
-    (node.replica.shard).apply_directive(Directive::Adopt(terms.manifest));
+    node.replica.coordinator.ledger_mut().terms = create_open_ledger().terms;
     let (kind, time) = (ItemKind::Bid, CLOSE_TIME);
     for peer in 2..=8 {
         let heartbeat = Heartbeat {

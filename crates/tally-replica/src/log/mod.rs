@@ -18,8 +18,8 @@ use crate::close_view::CloseView;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::mempool::Mempool;
-use crate::peers::Peers;
-use crate::{Batch, BatchId, Message, StoredState};
+use crate::peers::{OwnState, Peers};
+use crate::{Batch, BatchId, Event, Message, Now, StoredState};
 
 /// The number of stored records that one job reads at a start.
 const RECORDS_PER_JOB: usize = 16;
@@ -84,6 +84,38 @@ impl Log {
     /// ready without that.
     pub fn has_reported_blocks(&self) -> bool {
         self.is_ready() && self.consensus.height() >= self.consensus.reported_height()
+    }
+
+    /// Returns the log's part of this node's heartbeats.
+    pub fn create_own_state(&mut self, context: &Context) -> OwnState {
+        OwnState {
+            height: self.consensus.height(),
+            is_recovering: self.consensus.is_recovering() || context.has_stalled_directory(),
+            credit: self.mempool.grant_credit(context, &self.peers),
+            ..OwnState::default()
+        }
+    }
+
+    /// Handles `event` if it is about a link or the disk, and otherwise returns it. It drops a message
+    /// whose sender is no peer.
+    pub fn handle_event(&mut self, context: &mut Context, now: Now, event: Event) -> Option<Event> {
+        context.now = now;
+        match event {
+            Event::Message(peer, _) if !context.peers().contains(peer) => {}
+            Event::Message(peer, ref envelope) => {
+                self.peers.handle_activity(context, peer, envelope.round);
+                return Some(event);
+            }
+            Event::Disconnected(peer) => self.peers.handle_disconnect(peer),
+            Event::Synced {
+                directory,
+                write_count,
+            } => context.handle_synced(directory, write_count),
+            Event::BatchUnreadable(id) => self.mempool.handle_unreadable(context, id),
+            Event::ReadsStalled(is_stalled) => context.has_stalled_reads = is_stalled,
+            event => return Some(event),
+        }
+        None
     }
 
     /// Handles `message`, or returns it if it is not for a log. `get_view` returns the current view.

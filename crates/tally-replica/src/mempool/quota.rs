@@ -55,7 +55,8 @@ impl Owner {
 pub(super) fn has_carrier_signature(context: &Context, batch: &Batch) -> bool {
     let is_signed = |submission: &Submission| {
         let header = submission.header();
-        header.round == context.round && header.verify(context.committee(), submission.signature())
+        header.round == context.round
+            && header.verify(&context.round_committee, submission.signature())
     };
     !context.has_batch_origins
         || batch.origin().is_some()

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    CarrierIndex, Certificate, Checkpoint, ItemKind, NodeId, ReceiptDelay, Record, RecordQuery,
-    Signed,
+    CarrierIndex, Certificate, Checkpoint, Directive, ItemKind, NodeId, ReceiptDelay, Record,
+    RecordQuery, Signed,
 };
 
 pub(crate) use self::ledger::ShardLedger;
@@ -24,8 +24,8 @@ use crate::execution::Execution;
 use crate::ingress::{Ingress, StartupQueue};
 use crate::job_output::ShardOutput;
 use crate::log::{Log, Position};
-use crate::seam::{CloseReport, ControlReport, Decision, Directive, FinalDeadline, ShardStatus};
-use crate::{AcceptedItems, Batch, BatchId, Heartbeat, Message, StoredState, UptimeReport};
+use crate::seam::{CloseReport, ControlReport, FinalDeadline, Outage, ShardStatus, Stage};
+use crate::{AcceptedItems, Batch, BatchId, Message, StoredState, UptimeReport};
 
 pub(crate) struct Shard {
     /// The ends of the earlier rounds, oldest first.
@@ -82,14 +82,27 @@ impl Shard {
     }
 
     pub fn get_close_report(&self) -> Option<CloseReport> {
-        self.close.get_close_report()
+        self.close.get_close_report(&self.ledger)
+    }
+
+    /// The latest directive in the shard's log.
+    pub fn directive(&self) -> Option<Directive> {
+        self.ledger.directive()
+    }
+
+    /// Returns the open deadline, unless an outage of this shard is undecided or holds it. That is all
+    /// that delays a seal in a log of the shard's own, since an extension can still reopen the set.
+    pub fn find_unheld_deadline(&self) -> Option<FinalDeadline> {
+        let close = self.get_close_report()?;
+        let is_unheld = close.outage == Outage::RuledOut
+            || close.outage == Outage::Confirmed && self.ledger.is_released();
+        is_unheld.then_some(FinalDeadline(close.deadline))
     }
 
     pub fn get_status(&self) -> ShardStatus {
         let outcomes = &self.execution.outcomes;
         ShardStatus {
             claim_deadline: self.close.claim_deadline(),
-            seal_count: self.ledger.seal_count(),
             accepted_bid_count: outcomes.bids.count(),
             accepted_claim_count: outcomes.claims.count(),
             refused_count: outcomes.refused_count(),
@@ -118,16 +131,18 @@ impl Shard {
         (log.has_reported_blocks() && !is_behind).then(|| batches.cloned().collect())
     }
 
-    pub fn are_workers_busy(&self, context: &Context) -> bool {
-        self.execution.are_workers_busy(context)
+    /// Publishes the records of this poll, and requests missing batches.
+    pub fn exchange_batches(&self, context: &mut Context, log: &mut Log) {
+        let are_workers_busy = self.execution.are_workers_busy(context);
+        log.exchange_batches(context, &self.get_view(context), are_workers_busy);
     }
 
-    /// Returns [`Heartbeat::uptime`].
+    /// Returns [`Heartbeat::uptime`](crate::Heartbeat::uptime).
     pub fn get_uptime_report(&self) -> Option<UptimeReport> {
         self.close.get_uptime_report()
     }
 
-    /// Measures and returns [`Heartbeat::receipt_delay`].
+    /// Measures and returns [`Heartbeat::receipt_delay`](crate::Heartbeat::receipt_delay).
     pub fn report_delay(
         &mut self,
         context: &Context,
@@ -142,21 +157,21 @@ impl Shard {
         self.ingress.delay_certifier.report_delay(context, delay)
     }
 
-    pub fn handle_heartbeat(&mut self, context: &Context, peer: NodeId, heartbeat: &Heartbeat) {
-        let delay = heartbeat.receipt_delay.as_ref();
-        (self.ingress.delay_certifier).handle_measurement(context, peer, delay);
-    }
-
-    /// Handles `message`, or returns it if it is not for a shard.
+    /// Handles `message`, or returns it if it is neither for the shard nor for its `log`.
     pub fn handle_message(
         &mut self,
         context: &mut Context,
-        log: &Log,
+        log: &mut Log,
         peer: NodeId,
         message: Message,
     ) -> Option<Message> {
+        if let Message::Heartbeat(heartbeat) = &message {
+            let delay = heartbeat.receipt_delay.as_ref();
+            (self.ingress.delay_certifier).handle_measurement(context, peer, delay);
+        }
+        let get_view = |context: &Context| self.close.get_view(context);
         let execution = &mut self.execution;
-        match message {
+        match log.handle_message(context, get_view, peer, message)? {
             Message::OutcomeSignatures(signatures) => {
                 let height = log.consensus.height();
                 (execution.receipts).handle_signatures(context, peer, &signatures, height)
@@ -215,21 +230,19 @@ impl Shard {
         self.ledger.apply_directive(directive);
     }
 
-    /// Applies the next `record` of the log, and returns what that decides.
-    pub fn apply_record(
-        &mut self,
-        context: &Context,
-        position: Position,
-        record: &Signed<Record>,
-    ) -> Option<Decision> {
-        self.ledger.apply_record(context, position, record)
+    /// Applies the next `record` of the log.
+    pub fn apply_record(&mut self, context: &Context, position: Position, record: &Signed<Record>) {
+        (self.ledger).apply_record(context.committee(), position, record);
     }
 
-    /// Applies the submissions of the next `block` of the log. Only those of the open set count.
-    pub fn apply_block(&mut self, context: &mut Context, log: &Log, mut block: OrderedBlock) {
-        let open_kind = self.ledger.deadline().map(|deadline| deadline.kind);
-        block.batches.retain(|id| id.kind == open_kind);
-        if !block.batches.is_empty() {
+    /// Applies the submissions of the next `block` of the log.
+    pub fn apply_block(&mut self, context: &mut Context, log: &Log, block: OrderedBlock) {
+        self.ledger.apply_block(block);
+        self.queue_counted_blocks(context, log);
+    }
+
+    fn queue_counted_blocks(&mut self, context: &mut Context, log: &Log) {
+        for block in self.ledger.take_counted_blocks() {
             self.ingress.uncounted.mark_counted(&block.batches);
             (self.execution).add_block(context, &log.mempool, block, context.now.monotonic);
         }
@@ -238,9 +251,11 @@ impl Shard {
     /// Follows the ledger and `control`, and measures the availability at the open deadline.
     pub fn update_close(&mut self, context: &mut Context, log: &mut Log, control: ControlReport) {
         self.control = control;
-        if let Some(manifest) = self.ledger.manifest() {
+        if let Some(manifest) = self.control.manifest() {
             context.set_manifest(manifest);
         }
+        // A directive may have ended the suspension of some.
+        self.queue_counted_blocks(context, log);
         for kind in [ItemKind::Bid, ItemKind::Claim] {
             if self.ledger.is_closed(kind) && self.execution.close(kind) {
                 log.mempool.close(kind);
@@ -276,7 +291,8 @@ impl Shard {
         if let Some(round) = round {
             self.execution.start_restore(context, round);
         }
-        if let Some(round) = self.ledger.round().filter(|_| !self.ledger.is_cancelled()) {
+        let has_opened = !matches!(self.ledger.stage(), Stage::Preparing | Stage::Cancelled(_));
+        if let Some(round) = round.as_ref().filter(|_| has_opened) {
             let (mempool, peers) = (&mut log.mempool, &log.peers);
             (self.execution).process_blocks(context, mempool, peers, round, result.as_ref());
         }
@@ -289,10 +305,6 @@ impl Shard {
 
 #[cfg(test)]
 impl Shard {
-    pub fn ledger_mut(&mut self) -> &mut ShardLedger {
-        &mut self.ledger
-    }
-
     pub fn close(&self) -> &Close {
         &self.close
     }

@@ -3,14 +3,48 @@
 use std::time::Duration;
 
 use super::Shard;
-use crate::RequestId;
+use crate::Event;
 use crate::context::Context;
 use crate::ingress::{self, ClientRequest, Ingress};
 use crate::log::Log;
 
 impl Shard {
+    /// Handles `event` if it is about clients, and otherwise returns it.
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        event: Event,
+    ) -> Option<Event> {
+        match event {
+            Event::ApiStalled(is_stalled) => self.ingress.service.is_api_stalled = is_stalled,
+            Event::RequestCancelled(id) => self.ingress.cancel_request(id),
+            Event::Request {
+                id,
+                request,
+                max_wait,
+                reports_lag,
+                age,
+                authentication,
+            } => {
+                let request = ClientRequest {
+                    id: Some(id),
+                    request,
+                    max_wait,
+                    reports_lag,
+                    read_at: context.now.monotonic.saturating_sub(age),
+                    authentication,
+                    noted_ids: Vec::new(),
+                };
+                self.handle_request(context, log, request, age);
+            }
+            event => return Some(event),
+        }
+        None
+    }
+
     /// Takes a `request` whose last byte was read `age` ago.
-    pub fn handle_request(
+    fn handle_request(
         &mut self,
         context: &mut Context,
         log: &mut Log,
@@ -25,15 +59,6 @@ impl Shard {
         ) {
             self.start_request(context, log, request, age);
         }
-    }
-
-    pub fn cancel_request(&mut self, id: RequestId) {
-        self.ingress.cancel_request(id);
-    }
-
-    /// See [`Event::ApiStalled`](crate::Event::ApiStalled).
-    pub fn set_api_stalled(&mut self, is_stalled: bool) {
-        self.ingress.service.is_api_stalled = is_stalled;
     }
 
     fn start_request(
