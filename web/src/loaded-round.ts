@@ -34,6 +34,9 @@ const RESOURCES: Record<DocumentKind, string> = {
   openings: "awards",
 };
 
+/** The stored indices of the withdrawn lanes. No node serves or signs this record. */
+const WITHDRAWALS_RECORD = "withdrawn-lanes";
+
 /** A weak quorum answers that it does not have the document, and no node serves it. */
 export class UnpublishedDocumentError extends Error {}
 
@@ -123,6 +126,8 @@ export class LoadedRound {
   readonly terms: RoundView;
   readonly lanes: LaneView[];
   results?: LaneResultView[];
+  /** By the result, and before that by the nodes' reports. It is a new set after each change. */
+  withdrawnLanes: ReadonlySet<number> = new Set();
   /** The downloads that are running or have succeeded, by resource. */
   readonly #downloads = new Map<string, Promise<void>>();
   /** The public downloads that are not in the store, by resource. */
@@ -151,10 +156,24 @@ export class LoadedRound {
     const decode = (terms: Uint8Array) =>
       new LoadedRound(network, store, network.decodeRound(id, terms), { terms }, onChange);
     const stored = await decodeStoredDocument(store, id, RESOURCES.terms, decode);
-    if (stored) return stored;
+    if (stored) {
+      const decodeLanes = (bytes: Uint8Array) => new Set(new Uint32Array(bytes.slice().buffer));
+      stored.withdrawnLanes =
+        (await decodeStoredDocument(store, id, WITHDRAWALS_RECORD, decodeLanes)) ?? new Set();
+      return stored;
+    }
     const round = await downloadDocument(network, id, RESOURCES.terms, decode);
     if (round.documents.terms) round.#unstored.set(RESOURCES.terms, round.documents.terms);
     return round;
+  }
+
+  /** Adds the `lanes` that a weak quorum reports as withdrawn. A withdrawal cannot be undone. */
+  addWithdrawnLanes(lanes: number[]): void {
+    if (this.results || lanes.every((lane) => this.withdrawnLanes.has(lane))) return;
+    this.withdrawnLanes = new Set([...this.withdrawnLanes, ...lanes]);
+    const { buffer } = Uint32Array.from(this.withdrawnLanes);
+    this.#unstored.set(WITHDRAWALS_RECORD, new Uint8Array(buffer));
+    this.#storeDocuments();
   }
 
   /** Returns whether the store has the round's result, so that loading it needs no node. */
@@ -178,7 +197,12 @@ export class LoadedRound {
     return this.loadResource(RESOURCES[kind], (bytes) => {
       this.core.addDocument(kind, bytes);
       this.documents[kind] = bytes;
-      if (this.documents.overview ?? this.documents.result) this.results = this.core.listResults();
+      if (this.documents.overview ?? this.documents.result) {
+        this.results = this.core.listResults();
+        this.withdrawnLanes = new Set(
+          this.results.flatMap(({ status }, lane) => (status === "withdrawn" ? lane : [])),
+        );
+      }
       queueMicrotask(this.onChange);
     });
   }

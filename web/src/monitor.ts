@@ -126,6 +126,17 @@ export class Monitor extends Observable {
     return hasResult && !mayBeAbandoned ? "completed" : "ended";
   }
 
+  /** Whether an attempt to load the ending of the selected round has failed. */
+  get isEndingMissing(): boolean {
+    return this.selectedRound !== undefined && this.#missingEndings.has(this.selectedRound);
+  }
+
+  /** When the outage hold of the selected round ends, if it has one. */
+  get holdEndTime(): number | undefined {
+    const { progress } = this.overview;
+    return progress?.round === this.selectedRound ? progress?.holdEndTime : undefined;
+  }
+
   /** Whether the committee of the selected round has left it without an ending. */
   get isAbandoned(): boolean {
     const { selectedRound: round } = this;
@@ -209,6 +220,11 @@ export class Monitor extends Observable {
     return this.#watch.getReadSpreadMs() * Math.random();
   }
 
+  /** Returns an iCalendar file with the claim period of `round`. */
+  createClaimCalendar(round: LoadedRound): string {
+    return this.#watch.createClaimCalendar(round.core, Date.now());
+  }
+
   /** Polls and loads until the page is closed. */
   async run(): Promise<void> {
     await Promise.all([
@@ -223,6 +239,7 @@ export class Monitor extends Observable {
     if (this.overview.availability !== "connecting") this.#offlineRound = this.store.rounds[0];
     const { progress } = this.overview;
     if (progress?.closeTime) this.#closeTimes.set(progress.round, progress.closeTime);
+    this.#recordWithdrawals();
     // Bidding ends by the clock, also if no node says so.
     clearTimeout(this.#closeTimer);
     const deadline = this.getDeadline();
@@ -234,6 +251,11 @@ export class Monitor extends Observable {
       void this.#loadEnding(selectedRound - 1);
     this.#loadWakeup.set();
     this.notify();
+  }
+
+  #recordWithdrawals(): void {
+    const { progress } = this.overview;
+    if (progress) this.#rounds.get(progress.round)?.addWithdrawnLanes(progress.withdrawnLanes);
   }
 
   async #readStoredEndings(): Promise<void> {
@@ -311,6 +333,7 @@ export class Monitor extends Observable {
         return;
       }
       this.#rounds.set(id, round);
+      this.#recordWithdrawals();
       this.#watch.addRound(performance.now(), round.core);
       this.#watchWakeup.set();
       this.notify();

@@ -175,12 +175,10 @@ for (const page of pages) {
   for (const name of ["results as xlsx", "curves as csv", "curves as xlsx"]) {
     await measureStep(page, `Export ${name}`, () => downloadFile(page, `Download ${name}`));
   }
-  await openBids(page, "Unlock, and verify all saved receipts", /Claim [\d,]+ lanes/);
-  await measureStep(
+  await openBids(
     page,
-    "Claim every lane, to the last receipt",
-    () => clickButton(page, /^Claim [\d,]+ lanes$/),
-    /^(?![^]*(Proving|Saving|Sending|Claim [\d,]+ lanes))/,
+    "Unlock, verify all saved receipts, and claim every lane, to the last receipt",
+    /^(?![^]*(Proving|Saving|Sending|Claim [\d,]+ lanes))[^]*has received your claim/,
   );
   await page.goto("about:blank");
 }

@@ -12,7 +12,7 @@ const DESKTOP = { width: 1280, height: 900 };
 const TABLET = { width: 740, height: 1024 };
 /** The narrowest window in which tables have columns. */
 const SMALL_DESKTOP = { width: 960, height: 900 };
-const PHONE = { width: 360, height: 740 };
+export const PHONE = { width: 360, height: 740 };
 const MIN_LANE_WIDTH = 150;
 
 export function findProgram(name: string): string {

@@ -100,11 +100,6 @@ for (const [index, { name, program, capabilities, driver }] of drivers.entries()
 for (const { name, driver } of drivers) {
   test(`${name} claims after the result`, async () => {
     await stopExtending?.();
-    // The button is replaced at each step of the search for other bids.
-    await driver.waitForElement(
-      `//section[contains(., "Claim 1 lane") and not(contains(., "still looking"))]`,
-    );
-    await driver.clickButton("Claim 1 lane");
     await driver.waitForElement(`//p[contains(., "has received your claim on 1 lane")]`);
   });
 }

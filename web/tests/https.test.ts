@@ -52,7 +52,6 @@ test("21 nodes accept a bid and its claim over HTTPS with HTTP/2", async (contex
   await waitForFigure(page, "Accepted", "1");
   await stopExtending();
   await committee.run("round result --wait 5m");
-  await clickButton(page, "Claim 1 lane");
   await waitForText(page, "has received your claim on 1 lane");
   assert.deepEqual([...versions], ["h2"]);
   assert.deepEqual([...protocols], ["https:"]);

@@ -130,8 +130,10 @@ test("a tab shows the bids that another tab has sent for it", async () => {
       committee.run(`carrier claim --wait 3m --lane L103 --directory ${id}`),
     ),
   );
-  await clickButton(firstTab, "Claim 1 lane");
   await waitForText(firstTab, "has received your claim on 1 lane");
+  await waitForText(secondTab, "has received your claim on 1 lane");
+  for (const tab of [firstTab, secondTab])
+    assert.doesNotMatch(await tab.locator("main").innerText(), /duplicate|Another tab/i);
   assert.equal(await firstTab.getByText("Not sent before the close").count(), 0);
 });
 

@@ -94,7 +94,7 @@ test("offline, the carrier sees its enrolment and bids, and saves another", asyn
 
 test("offline, the page does not say that the awards were not posted", async () => {
   await stopExtending?.();
-  await clickButton(page, "Claim 1 lane");
+  await waitForText(page, "has received your claim on 1 lane");
   await Promise.all(
     RIVALS.slice(0, 3).map((id) => committee.run(`carrier claim --directory ${id}`)),
   );

@@ -161,11 +161,13 @@ test("a hold reaches an open page", async () => {
   await waitForText(visitor, "The result is delayed");
   await Promise.all(stoppedNodes.map((node) => committee.startNode(node)));
   for (const page of [carrier, visitor]) await waitForText(page, "holds the result until");
+  await waitForText(visitor, "Bidding has closed, but the result is on hold after an outage.");
+  assert.doesNotMatch(await visitor.locator("main").innerText(), /agreeing/);
   await committee.run("exchange release --round 2");
 });
 
 test("a healthy round ends without an outage", async () => {
-  await carrier.getByRole("button", { name: "Claim 1 lane" }).click();
+  await waitForText(carrier, "has received your claim on 1 lane");
   await Promise.all(["B", "C"].map((id) => committee.run(`carrier claim --directory ${id}`)));
   await waitForFigure(visitor, "Live nodes (5 needed)", "7 of 7");
   const recorders = await Promise.all([carrier, visitor].map(recordTexts));

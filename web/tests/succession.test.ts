@@ -98,7 +98,6 @@ before(async () => {
   await reviewPrice(page, "WON", "1100");
   await waitForBid(page, "WON", "Accepted");
   await stopExtending();
-  await clickButton(page, "Claim 1 lane");
   await waitForText(page, "The exchange has not sent its notices yet.");
 });
 

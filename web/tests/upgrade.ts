@@ -73,10 +73,10 @@ async function exportBids(): Promise<void> {
 }
 
 /** Sends the rivals' higher bids, and claims the lane FULL in the page. */
-async function winLane(hasNotices: boolean): Promise<void> {
+async function winLane(hasNotices: boolean, needsClick: boolean): Promise<void> {
   for (const [index, id] of RIVALS.entries())
     await committee.submitPrices(id, `FULL,${150 + 20 * index}`);
-  await clickButton(page, /^Claim 1 lane/);
+  if (needsClick) await clickButton(page, /^Claim 1 lane/);
   if (hasNotices) await committee.run("exchange award --wait 2m");
   await waitForText(getRow(getCard(page, "Your awards"), "FULL"), "Awarded");
 }
@@ -120,7 +120,7 @@ test("the old page wins a lane in one round, and has an unsent bid in the next",
   await committee.openRound(LANES, "--close +30s --claim-period 20s");
   await page.getByLabel("Price for lane THIN").fill("200");
   await reviewPrice(page, "FULL", "110", "Encrypt and send");
-  await winLane(!isFirstRelease);
+  await winLane(!isFirstRelease, true);
   await waitForText(page, "The round is complete.");
   await exportBids();
 
@@ -176,5 +176,5 @@ test("the new page wins a lane in a round of its own version", async () => {
   await page.goto(`${committee.pageUrl}#bid/3`);
   await unlockKey(page);
   await reviewPrice(page, "FULL", "110");
-  await winLane(true);
+  await winLane(true, false);
 });

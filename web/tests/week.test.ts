@@ -394,13 +394,13 @@ test("the public view shows verified results and awards, despite a corrupt first
     await route.fulfill({ response, body });
   });
   await visitor.reload();
-  await waitForText(visitor, "and 3 on cleared lanes whose winners did not claim.");
+  await waitForText(visitor, "and at least 3 on cleared lanes whose winners did not claim.");
   assert.equal(resultRequestCount, 2);
 
   const results = getCard(visitor, "Results");
   assert.match(
     await getRow(results, "CHI-DAL").innerText(),
-    /Cleared\s+1,770\.00\s+6\s+3\s+Undisclosed\s+1 short/,
+    /Cleared\s+1,770\.00\s+6\s+3\s+Undisclosed\s+≥ 1 short/,
   );
   await waitForText(getRow(results, "LAX-PHX"), "Uncleared");
   await waitForText(getRow(results, "SEA-PDX"), "Withheld");

@@ -32,9 +32,9 @@ mod watch;
 
 pub use award::{
     AwardKeyMismatch, AwardProof, AwardProofError, AwardRecord, Awards, CarrierAwards, Dispute,
-    DisputeError, LaneNotShort, LaneOutcome, NonDeclarer, OutcomeKind, ProvenAwards, ProvenFault,
-    ProvenLane, Publication, SelectionError, decode_declarations, decode_notice, decode_openings,
-    decode_standing, decode_totals,
+    DisputeError, LaneNotShort, LaneOutcome, NonDeclarer, OpenedLane, OutcomeKind, ProvenAwards,
+    ProvenFault, ProvenLane, Publication, SealedLane, SelectionError, decode_declarations,
+    decode_notice, decode_openings, decode_standing, decode_totals,
 };
 pub use book::{
     BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryScope, RecoveryStep,

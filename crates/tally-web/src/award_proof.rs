@@ -2,13 +2,14 @@
 
 use tally_client::{AwardProof, AwardRecord};
 use tally_protocol::Price;
-use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::encoding::{decode_versioned, encode};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::awards::Awards;
 use crate::book::Book;
 use crate::identity::Identity;
+use crate::job::Job;
 use crate::network::Network;
 use crate::round::Round;
 
@@ -31,20 +32,23 @@ define_views! {
 
 #[wasm_bindgen]
 impl Awards {
-    /// Returns the file for `tally carrier verify --award`, with every awarded lane.
-    #[wasm_bindgen(js_name = exportProof)]
-    pub fn export_proof(
+    /// Returns the job that writes the file for `tally carrier verify --award`, with every awarded lane.
+    #[wasm_bindgen(js_name = createProofJob)]
+    pub fn create_proof_job(
         &self,
         round: &Round,
         identity: &Identity,
         book: &Book,
     ) -> Result<Vec<u8>, JsError> {
-        let record = AwardRecord::new(round.get_overview()?.clone(), &self.0);
+        let record = AwardRecord::new(round.get_overview()?.clone(), &self.documents);
         let (record, entry) = (record.zip(round.find_entry(&identity.0.public_key())))
             .ok_or_else(|| JsError::new("the notice or the roster entry is not loaded"))?;
-        let carrier = (&identity.0, entry.clone());
-        let proof = record.create_proof(&round.verified, carrier, &book.book, |_| true);
-        Ok(encode_versioned(&proof))
+        Ok(encode(&Job::ProveAwards {
+            seed: *identity.0.as_seed(),
+            record: Box::new(record),
+            entry: entry.clone(),
+            book: book.encode(),
+        }))
     }
 }
 

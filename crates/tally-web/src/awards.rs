@@ -1,6 +1,8 @@
 //! The carrier's declarations and awards.
 
-use tally_client::{CarrierAwards, LaneOutcome, decode_notice, decode_openings, decode_standing};
+use tally_client::{
+    CarrierAwards, LaneOutcome, OpenedLane, decode_notice, decode_openings, decode_standing,
+};
 use tally_protocol::encoding::{decode, encode_versioned};
 use tally_protocol::{Item, LaneIndex, Price};
 use tsify::Ts;
@@ -39,7 +41,13 @@ export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "bid_unk
 /// See [`CarrierAwards`].
 #[wasm_bindgen]
 #[derive(Default)]
-pub struct Awards(pub(crate) CarrierAwards);
+pub struct Awards {
+    /// The documents of which `opened_lanes` are the content.
+    pub(crate) documents: CarrierAwards,
+    opened_lanes: Vec<OpenedLane>,
+    /// The same with a further document, until its lanes are opened.
+    pending_documents: Option<CarrierAwards>,
+}
 
 #[wasm_bindgen]
 impl Awards {
@@ -49,7 +57,7 @@ impl Awards {
         Self::default()
     }
 
-    /// Verifies and keeps the standing of `identity`.
+    /// Verifies the standing of `identity`. It takes effect with [`Self::add_opened_lanes`].
     #[wasm_bindgen(js_name = addStanding)]
     pub fn add_standing(
         &mut self,
@@ -57,52 +65,84 @@ impl Awards {
         identity: &Identity,
         bytes: &[u8],
     ) -> Result<(), JsError> {
-        self.0.standing = Some(decode_standing(
-            &round.verified,
-            &identity.0.public_key(),
-            bytes,
-        )?);
+        let standing = decode_standing(&round.verified, &identity.0.public_key(), bytes)?;
+        self.pending_documents = Some(CarrierAwards {
+            standing: Some(standing),
+            ..self.documents.clone()
+        });
         Ok(())
     }
 
-    /// Verifies and keeps the exchange's notice.
+    /// Verifies the exchange's notice. It takes effect with [`Self::add_opened_lanes`].
     #[wasm_bindgen(js_name = addNotice)]
     pub fn add_notice(&mut self, round: &Round, bytes: &[u8]) -> Result<(), JsError> {
         let standing = self
-            .0
+            .documents
             .standing
             .as_ref()
             .ok_or_else(|| JsError::new("the standing is not loaded"))?;
-        self.0.notice = Some(decode_notice(&round.verified, standing, bytes)?);
+        self.pending_documents = Some(CarrierAwards {
+            notice: Some(decode_notice(&round.verified, standing, bytes)?),
+            ..self.documents.clone()
+        });
+        Ok(())
+    }
+
+    /// Returns the jobs that open the lanes of a document that has not taken effect.
+    #[wasm_bindgen(js_name = createOpeningJobs, unchecked_return_type = "Uint8Array[]")]
+    pub fn create_opening_jobs(
+        &self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Vec<JsValue> {
+        let lanes = (self.pending_documents.as_ref())
+            .map(|documents| documents.list_sealed_lanes(&round.verified, &book.book));
+        split_jobs(&lanes.unwrap_or_default(), |lanes| Job::OpenLanes {
+            seed: *identity.0.as_seed(),
+            lanes,
+        })
+    }
+
+    /// Takes the outputs of all jobs of [`Self::create_opening_jobs`].
+    #[wasm_bindgen(js_name = addOpenedLanes)]
+    pub fn add_opened_lanes(&mut self, outputs: Vec<js_sys::Uint8Array>) -> Result<(), JsError> {
+        let mut opened_lanes = Vec::new();
+        for output in outputs {
+            opened_lanes.extend(decode::<Vec<OpenedLane>>(&output.to_vec())?);
+        }
+        if let Some(documents) = self.pending_documents.take() {
+            (self.documents, self.opened_lanes) = (documents, opened_lanes);
+        }
         Ok(())
     }
 
     /// Verifies and adds the exchange's public statement.
     #[wasm_bindgen(js_name = addOpenings)]
     pub fn add_openings(&mut self, round: &Round, bytes: &[u8]) -> Result<(), JsError> {
-        let standing = self.0.standing.as_ref();
+        let standing = self.documents.standing.as_ref();
         let standing = standing.ok_or_else(|| JsError::new("the standing is not loaded"))?;
         let checkpoint = &standing.checkpoint.statement;
-        self.0.openings = Some(decode_openings(&round.verified, checkpoint, bytes)?);
+        self.documents.openings = Some(decode_openings(&round.verified, checkpoint, bytes)?);
         Ok(())
     }
 
     /// See [`CarrierAwards::is_awaiting_notice`].
     #[wasm_bindgen(getter, js_name = isAwaitingNotice)]
     pub fn is_awaiting_notice(&self) -> bool {
-        self.0.is_awaiting_notice()
+        self.documents.is_awaiting_notice()
     }
 
-    /// Whether the notice is loaded, which [`Self::export_proof`] requires.
+    /// Whether the notice is loaded, which [`Self::create_proof_job`] requires.
     #[wasm_bindgen(getter, js_name = hasNotice)]
     pub fn has_notice(&self) -> bool {
-        self.0.notice.is_some()
+        self.documents.notice.is_some()
     }
 
     /// Whether the last [`Self::list_outcomes`] is final.
     #[wasm_bindgen(getter, js_name = isFinal)]
     pub fn is_final(&self) -> bool {
-        self.0.is_final()
+        self.documents.is_final()
     }
 
     /// Returns the outcome on each of the carrier's lanes, or none before the result.
@@ -116,10 +156,14 @@ impl Awards {
         let (Ok(summaries), manifest) = (round.get_summaries(), round.verified.manifest()) else {
             return Ok(Vec::new());
         };
-        self.0.public_awards.clone_from(&round.awards);
-        let outcomes = self
-            .0
-            .list_outcomes(&round.verified, summaries, &identity.0, &book.book);
+        self.documents.public_awards.clone_from(&round.awards);
+        let outcomes = self.documents.list_opened_outcomes(
+            &round.verified,
+            summaries,
+            &identity.0,
+            &book.book,
+            &self.opened_lanes,
+        );
         convert_views(outcomes.iter().map(|outcome| {
             let get_price = |step| manifest.lanes[outcome.lane.0 as usize].get_price(step);
             OutcomeView {
@@ -157,7 +201,7 @@ impl Awards {
             .find_disputed(round, identity, book)
             .map(|outcome| outcome.lane);
         lane.and_then(|lane| {
-            self.0
+            self.documents
                 .create_dispute(&round.verified, &identity.0, &book.book, lane)
         })
         .map(|dispute| encode_versioned(&dispute))
@@ -173,9 +217,13 @@ impl Awards {
         book: &Book,
     ) -> Option<LaneOutcome> {
         let summaries = round.get_summaries().ok()?;
-        let outcomes = self
-            .0
-            .list_outcomes(&round.verified, summaries, &identity.0, &book.book);
+        let outcomes = self.documents.list_opened_outcomes(
+            &round.verified,
+            summaries,
+            &identity.0,
+            &book.book,
+            &self.opened_lanes,
+        );
         LaneOutcome::select_disputed(&round.verified, &outcomes).copied()
     }
 }

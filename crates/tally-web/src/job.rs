@@ -1,12 +1,16 @@
 //! Long computations, encoded as bytes so that the page can hand them to workers.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
-use tally_client::{PreparedBid, UndeclaredBid, prepare_bid, recover_bid};
+use tally_client::{
+    AwardRecord, BidBook, PreparedBid, SealedLane, UndeclaredBid, prepare_bid, recover_bid,
+};
 use tally_crypto::bid::BidSecret;
-use tally_protocol::encoding::{decode, encode};
+use tally_protocol::encoding::{decode, encode, encode_versioned};
 use tally_protocol::rows::{list_award_counts, list_awards, list_curves, list_results};
-use tally_protocol::{Item, LaneIndex, PublicKey, SigningKey};
+use tally_protocol::{Item, LaneIndex, Manifest, PublicKey, RosterEntry, SigningKey};
 use tally_sheets::{Format, write_awards, write_curves, write_lane_sheet, write_results};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -87,23 +91,41 @@ pub(crate) enum Job {
         bids: Vec<(LaneIndex, Vec<u8>)>,
     },
     Declare(PublicKey, Vec<UndeclaredBid>),
-    Export(ExportKind, SheetFormat),
+    /// Its output is a list of [`tally_client::OpenedLane`].
+    OpenLanes {
+        seed: [u8; 32],
+        lanes: Vec<SealedLane>,
+    },
+    /// Its output is the file.
+    ProveAwards {
+        seed: [u8; 32],
+        record: Box<AwardRecord>,
+        entry: RosterEntry,
+        book: Vec<u8>,
+    },
+    /// Its output is the file.
+    Export(ExportKind, SheetFormat, Vec<u32>),
 }
 
-/// The output of a job other than [`Job::Export`], whose output is the file.
+/// The output of a job that adds items to the book.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum JobOutput {
     Bids(Vec<EncodedBid>),
     Claims(Vec<(LaneIndex, Vec<u8>)>),
 }
 
-/// Returns the job that writes a table.
+/// Returns the job that writes a table. The lane sheet omits `withdrawn_lanes`.
 #[wasm_bindgen(js_name = createExportJob)]
 pub fn create_export_job(
     kind: Ts<ExportKind>,
     format: Ts<SheetFormat>,
+    withdrawn_lanes: Vec<u32>,
 ) -> Result<Vec<u8>, JsError> {
-    Ok(encode(&Job::Export(kind.to_rust()?, format.to_rust()?)))
+    Ok(encode(&Job::Export(
+        kind.to_rust()?,
+        format.to_rust()?,
+        withdrawn_lanes,
+    )))
 }
 
 #[wasm_bindgen]
@@ -146,17 +168,50 @@ impl Round {
                 };
                 JobOutput::Claims(bids.iter().map(declare).collect::<Result<_, JsError>>()?)
             }
-            Job::Export(kind, format) => return self.export_table(kind, format.into()),
+            Job::OpenLanes { seed, lanes } => {
+                let key = SigningKey::from_seed(&seed);
+                let opened_lanes = lanes.iter().filter_map(|lane| lane.open(round, &key));
+                return Ok(encode(&Vec::from_iter(opened_lanes)));
+            }
+            Job::ProveAwards {
+                seed,
+                record,
+                entry,
+                book: bytes,
+            } => {
+                let key = SigningKey::from_seed(&seed);
+                let mut book = BidBook::new(round, key.public_key());
+                book.merge(round, &bytes)?;
+                let proof = record.create_proof(round, (&key, entry), &book, |_| true);
+                return Ok(encode_versioned(&proof));
+            }
+            Job::Export(kind, format, withdrawn_lanes) => {
+                return self.export_table(kind, format.into(), &withdrawn_lanes);
+            }
         };
         Ok(encode(&output))
     }
 }
 
 impl Round {
-    fn export_table(&self, kind: ExportKind, format: Format) -> Result<Vec<u8>, JsError> {
+    fn export_table(
+        &self,
+        kind: ExportKind,
+        format: Format,
+        withdrawn_lanes: &[u32],
+    ) -> Result<Vec<u8>, JsError> {
         let manifest = self.verified.manifest();
         Ok(match kind {
-            ExportKind::Lanes => write_lane_sheet(manifest, self.verified.id(), format),
+            ExportKind::Lanes => {
+                let withdrawn_lanes = BTreeSet::from_iter(withdrawn_lanes);
+                let lanes = (manifest.lanes.iter().zip(0..))
+                    .filter(|(_, index)| !withdrawn_lanes.contains(index));
+                let open_manifest = Manifest {
+                    lanes: lanes.map(|(lane, _)| lane.clone()).collect(),
+                    ..manifest.clone()
+                };
+                write_lane_sheet(&open_manifest, self.verified.id(), format)
+            }
             ExportKind::Results => {
                 write_results(format, list_results(manifest, &self.get_result()?.lanes))
             }

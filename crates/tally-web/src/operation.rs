@@ -250,6 +250,13 @@ impl Watch {
         self.machine.is_in_burst(convert_time(now_ms))
     }
 
+    /// See [`tally_client::create_claim_calendar`]. `unix_time_ms` is the browser's clock.
+    #[wasm_bindgen(js_name = createClaimCalendar)]
+    pub fn create_claim_calendar(&self, round: &Round, unix_time_ms: f64) -> String {
+        let now = Timestamp(unix_time_ms as u64);
+        tally_client::create_claim_calendar(&round.verified, self.machine.status(), now)
+    }
+
     /// Has a weak quorum confirm the status, unless one has.
     #[wasm_bindgen(js_name = confirmStatus)]
     pub fn confirm_status(&mut self, now_ms: f64) {

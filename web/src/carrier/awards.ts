@@ -20,7 +20,7 @@ import { formatAmount, formatCount } from "../ui/format";
 import { LaneTable, renderLane } from "../ui/table";
 import { createConfirmationNotice } from "./confirmation";
 import { formatBidPrice, renderItem } from "./items";
-import { type Session, isUndecided, isUnsent } from "./session";
+import { type Session, isUndecided } from "./session";
 
 interface Row {
   lane: LaneView;
@@ -56,8 +56,7 @@ function listRows({ outcomes, lanes, round }: Session): Row[] {
 }
 
 function renderClaimStep(session: Session, actions: Actions): Child[] {
-  const count =
-    session.undeclaredCount + session.lanes.filter(({ claim }) => isUnsent(claim)).length;
+  const count = session.claimableCount;
   const claimButton = actions.createButton(
     `Claim ${formatCount(count, "lane")}`,
     () => void session.submitClaims(),
@@ -77,7 +76,7 @@ function renderClaimStep(session: Session, actions: Actions): Child[] {
     count > 0 &&
       createNotice(
         "warning",
-        "Claim before the deadline, even if every bid has lost. A claim covers all your bids on cleared lanes, so nobody but the exchange can tell which of them qualify.",
+        "Keep this page open: it is about to claim, even if every bid has lost. A claim covers all your bids on cleared lanes, so nobody but the exchange can tell which of them qualify.",
         createRow(claimButton),
       ),
     session.unconfirmedLanes.length > 0 && createConfirmationNotice(session),
@@ -93,9 +92,9 @@ function renderClaimStep(session: Session, actions: Actions): Child[] {
   ];
 }
 
-function describePendingAwards({ awards, awardsError }: Session): string {
+function describePendingAwards({ isNoticeUnpublished, awardsError }: Session): string {
   if (awardsError) return `The page cannot tell whether the awards are posted. ${awardsError}`;
-  return awards.isAwaitingNotice
+  return isNoticeUnpublished
     ? "The claim period is over. The exchange has not sent its notices yet."
     : "The awards follow the claim period, and are not loaded yet.";
 }
@@ -110,8 +109,8 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     ];
   const saveDispute = () =>
     saveFile(`round-${session.round.terms.id}.dispute`, session.exportDispute());
-  const saveProof = () =>
-    saveFile(`round-${session.round.terms.id}.award`, session.exportAwardProof());
+  const saveProof = async () =>
+    saveFile(`round-${session.round.terms.id}.award`, await session.exportAwardProof());
   const canProve = countLanes("awarded") > 0 && session.awards.hasNotice;
   return [
     createElement("p", {}, `You were awarded ${formatCount(countLanes("awarded"), "lane")}.`),

@@ -2,6 +2,7 @@
 
 import type { ItemView } from "tally-web";
 
+import type { Monitor } from "../monitor";
 import { Actions, saveFile } from "../ui/actions";
 import {
   type Child,
@@ -84,7 +85,7 @@ function createNextSteps(session: Session, actions: Actions): Child[] {
 
 function renderStatus(session: Session, { lane, saved }: SavedRow): Child[] {
   if (session.isCancelled) return [createBadge("neutral", "Cancelled")];
-  if (session.withdrawnLanes.includes(lane.index))
+  if (session.round.withdrawnLanes.has(lane.index))
     return [createBadge("warning", "Lane withdrawn")];
   const { displacedPrices } = session;
   return [
@@ -97,8 +98,8 @@ function renderStatus(session: Session, { lane, saved }: SavedRow): Child[] {
   ];
 }
 
-function renderSummary(session: Session, actions: Actions): Child[] {
-  const { lanes, displacedPrices } = session;
+function renderSummary(session: Session, monitor: Monitor, actions: Actions): Child[] {
+  const { lanes, displacedPrices, round } = session;
   if (session.isCancelled)
     return [
       createNotice(
@@ -111,6 +112,9 @@ function renderSummary(session: Session, actions: Actions): Child[] {
     return count > 0 || state === "Accepted" ? [[state, formatCount(count)]] : [];
   });
   const unconfirmedCount = lanes.filter((saved) => saved.isUnconfirmed).length;
+  const hasAcceptedBid = lanes.some(({ bid }) => bid.status === "accepted");
+  const saveCalendar = () =>
+    saveFile(`round-${round.terms.id}-claim.ics`, monitor.createClaimCalendar(round));
   return [
     createFigures(figures),
     unconfirmedCount > 0 &&
@@ -122,17 +126,20 @@ function renderSummary(session: Session, actions: Actions): Child[] {
         STOLEN_KEY_ADVICE,
       ),
     ...createNextSteps(session, actions),
-    !session.round.results &&
-      lanes.some(({ bid }) => bid.status === "accepted") &&
+    hasAcceptedBid &&
+      !round.results &&
       createElement(
         "p",
         {},
-        "A bid wins nothing unless you claim it. Come back here after the close.",
+        "A bid wins nothing unless you claim it. The page does that after the close if it still shows this round and is unlocked. Otherwise come back in the claim period.",
       ),
+    hasAcceptedBid &&
+      (!round.results || session.isClaiming) &&
+      createRow(actions.createButton("Add the claim deadline to a calendar", saveCalendar)),
   ];
 }
 
-export function createBidsCard(session: Session): HTMLElement {
+export function createBidsCard(session: Session, monitor: Monitor): HTMLElement {
   const actions = new Actions();
   const table = new LaneTable<SavedRow>({
     label: "bids",
@@ -176,7 +183,7 @@ export function createBidsCard(session: Session): HTMLElement {
   session.subscribe(() =>
     guard([session.lanes, session.deliveryCount === 0], () => {
       card.hidden = session.lanes.length === 0;
-      setChildren(summary, ...renderSummary(session, actions));
+      setChildren(summary, ...renderSummary(session, monitor, actions));
       const getRank = (row: SavedRow) =>
         Number(!row.saved.bid.refusal && !session.displacedPrices.has(row.lane.index));
       table.setRows(

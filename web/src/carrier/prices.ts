@@ -68,6 +68,7 @@ export class PricesCard extends Observable {
     getLane: (lane) => lane,
     filters: {
       "With a price": (lane) => this.#entries.has(lane.index),
+      Withdrawn: (lane) => this.session.round.withdrawnLanes.has(lane.index),
       "With an error": (lane) => this.#entries.get(lane.index)?.error !== undefined,
     },
     columns: [
@@ -130,7 +131,7 @@ export class PricesCard extends Observable {
           .map(({ lane, isFinal, price }) => `${lane} ${String(isFinal)} ${price ?? ""}`)
           .join();
       if (session.task) return;
-      guard([savedKey()], () => {
+      guard([savedKey(), round.withdrawnLanes], () => {
         this.#updateSavedLanes();
         this.#render();
       });
@@ -210,6 +211,10 @@ export class PricesCard extends Observable {
 
   #renderInput(lane: LaneView): Child {
     const saved = this.#savedLanes.get(lane.index);
+    const withdrawal =
+      this.session.round.withdrawnLanes.has(lane.index) && createBadge("warning", "Lane withdrawn");
+    // A price that was entered before the withdrawal can still be cleared.
+    if (withdrawal && !this.#entries.has(lane.index)) return withdrawal;
     if (saved?.isFinal)
       return createElement(
         "div",
@@ -247,7 +252,7 @@ export class PricesCard extends Observable {
     };
     input.onblur = () => showFeedback(true);
     showFeedback(true);
-    return createElement("div", { className: "entry" }, input, feedback);
+    return createElement("div", { className: "entry" }, input, withdrawal, feedback);
   }
 
   /** Replaces the entries with those of a sheet, unless it has any error. */
@@ -315,10 +320,10 @@ export class PricesCard extends Observable {
   }
 
   #listRows(): OfferRow[] {
-    const { round, withdrawnLanes } = this.session;
+    const { round } = this.session;
     return round.lanes.flatMap((lane) => {
       const offer = this.#entries.get(lane.index)?.offer;
-      return offer ? [{ lane, offer, isWithdrawn: withdrawnLanes.includes(lane.index) }] : [];
+      return offer ? [{ lane, offer, isWithdrawn: round.withdrawnLanes.has(lane.index) }] : [];
     });
   }
 

@@ -27,6 +27,7 @@ import {
   type OtherTransfer,
   announceTransfer,
   listOtherTransfers,
+  runInTurn,
   waitForOtherTransfer,
 } from "./tab-transfers";
 import { BookVault } from "./vault";
@@ -49,6 +50,11 @@ const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
 
 /** A comparison of several nodes' lists that is delayed for longer starts with one node's list. */
 const MAX_DIRECT_COMPARISON_DELAY_MS = 500;
+
+/** The longest random delay of an automatic claim, which spreads the claims of a crowd of pages. */
+const MAX_CLAIM_DELAY_MS = 60_000;
+/** How long it then waits for the recovery, which finds the claims that another device has sent. */
+const CLAIM_RECOVERY_TIMEOUT_MS = 10_000;
 
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
@@ -74,8 +80,8 @@ export class Session extends Observable {
   lanes: SavedLaneView[] = [];
   /** The outcome on each lane, once the round has a result. */
   outcomes: OutcomeView[] = [];
-  /** The number of bids on cleared lanes that have no declaration. */
-  undeclaredCount = 0;
+  /** The number of confirmed bids on cleared lanes whose declaration has not been sent. */
+  claimableCount = 0;
   /** The lanes whose bids are from another device, and are declared only once confirmed. */
   unconfirmedLanes: number[] = [];
   /** This browser's prices that do not count, because another device bid first, by lane. */
@@ -89,6 +95,11 @@ export class Session extends Observable {
   isComparisonPending = false;
   /** Why it is not known whether the exchange has posted the awards. */
   awardsError: string | undefined;
+  /** Whether the nodes have answered the last request for the notice that they do not have it. */
+  isNoticeUnpublished = false;
+  #isClaimScheduled = false;
+  /** It is set when the book has been compared with the closed set of bids. */
+  readonly #recoveryWakeup = new Wakeup();
   readonly #startedSteps = new Set<string>();
   readonly #awardsWakeup = new Wakeup();
   /** Those of the steps that wait for their next attempt. */
@@ -164,8 +175,11 @@ export class Session extends Observable {
     }
     this.unconfirmedLanes = [...this.#book.listUnconfirmedLanes(this.round.core)];
     this.outcomes = this.awards.listOutcomes(this.round.core, this.identity, this.#book);
-    this.undeclaredCount = this.#book.countUndeclaredBids(this.round.core);
+    this.claimableCount =
+      this.#book.countUndeclaredBids(this.round.core) +
+      this.lanes.filter(({ claim }) => isUnsent(claim)).length;
     this.notify();
+    void this.#claimAutomatically();
   }
 
   /**
@@ -204,12 +218,8 @@ export class Session extends Observable {
     return this.monitor.round === this.round && this.monitor.phase === "cancelled";
   }
 
-  /** The withdrawn lanes by the result, and before that by the nodes' reports. */
-  get withdrawnLanes(): number[] {
-    const { results } = this.round;
-    if (results) return results.flatMap(({ status }, lane) => (status === "withdrawn" ? lane : []));
-    const { progress } = this.monitor.overview;
-    return progress?.round === this.round.terms.id ? progress.withdrawnLanes : [];
+  get isClaiming(): boolean {
+    return this.monitor.round === this.round && this.monitor.phase === "claiming";
   }
 
   /** Gets the bids that other devices have sent since the last recovery. */
@@ -234,8 +244,10 @@ export class Session extends Observable {
     return this.awards.describeDispute(this.round.core, this.identity, this.#book);
   }
 
-  exportAwardProof(): Uint8Array {
-    return this.awards.exportProof(this.round.core, this.identity, this.#book);
+  async exportAwardProof(): Promise<Uint8Array> {
+    const job = this.awards.createProofJob(this.round.core, this.identity, this.#book);
+    const [proof = new Uint8Array()] = await this.jobs.runJobs(this.round, [job]);
+    return proof;
   }
 
   exportDispute(): Uint8Array {
@@ -296,6 +308,26 @@ export class Session extends Observable {
     return this.#runTask(() => this.#startDeliveries(kind, false));
   }
 
+  /** Claims until no confirmed bid is left. Each of its two delays is at most a tenth of the remaining time. */
+  async #claimAutomatically(): Promise<void> {
+    const isNeeded = () => this.isClaiming && this.claimableCount > 0;
+    if (this.#isClaimScheduled || !isNeeded()) return;
+    this.#isClaimScheduled = true;
+    const maxDelayMs = (this.monitor.getDeadline()?.remainingMs ?? 0) / 10;
+    const spreadMs = Math.min(MAX_CLAIM_DELAY_MS, maxDelayMs) * Math.random();
+    await new Wakeup().wait(Math.min(this.monitor.drawReadDelayMs(), spreadMs));
+    if (!this.hasAllBids)
+      await this.#recoveryWakeup.wait(Math.min(CLAIM_RECOVERY_TIMEOUT_MS, maxDelayMs));
+    while (isNeeded()) {
+      await runInTurn(`${this.vault.name}/automatic-claim`, async () => {
+        await this.adoptSavedBook();
+        if (isNeeded()) await this.submitClaims();
+      });
+      if (isNeeded()) await new Wakeup().wait(MIN_RETRY_INTERVAL_MS * (0.5 + Math.random()));
+    }
+    this.#isClaimScheduled = false;
+  }
+
   /** Returns those of `offers` on whose lane no bid of another device has been found since the review. */
   #removeDisplacedOffers(offers: OfferView[]): OfferView[] {
     const finalLanes = this.lanes.filter((saved) => saved.isFinal);
@@ -334,9 +366,9 @@ export class Session extends Observable {
         (bytes) => awards.addStanding(round.core, identity, bytes),
         identity,
       );
-      this.refresh();
+      await this.#openLanes();
       if (awards.isAwaitingNotice) await this.#waitForNotice(`${prefix}/notice`);
-      this.refresh();
+      await this.#openLanes();
       // The round's own copy is dropped if a proof in it is false, but a dispute needs that copy.
       if (this.outcomes.some((outcome) => outcome.needsOpenings))
         await round.loadCopy("awards", (bytes) => awards.addOpenings(round.core, bytes));
@@ -349,24 +381,41 @@ export class Session extends Observable {
     }
   }
 
+  /** Decrypts the standing or the notice that was loaded last, which takes milliseconds per lane. */
+  async #openLanes(): Promise<void> {
+    const { awards, identity, round } = this;
+    const jobs = awards.createOpeningJobs(round.core, identity, this.#book);
+    awards.addOpenedLanes(await this.jobs.runJobs(round, jobs));
+    this.refresh();
+  }
+
   /** A request for a missing notice goes to every node, so it waits for a node's report. */
   async #waitForNotice(resource: string): Promise<void> {
     const { awards, identity, round } = this;
     for (;;) {
+      if (this.#isAwardReported) this.#setNoticeUnpublished(false);
       try {
         await round.loadResource(
           resource,
           (bytes) => awards.addNotice(round.core, bytes),
           identity,
         );
+        this.#setNoticeUnpublished(false);
         return;
       } catch (error) {
-        if (!(error instanceof UnpublishedDocumentError) || this.#isAwardReported) throw error;
+        this.isNoticeUnpublished = error instanceof UnpublishedDocumentError;
+        if (!this.isNoticeUnpublished || this.#isAwardReported) throw error;
         this.awardsError = undefined;
         this.refresh();
         await this.#awardsWakeup.wait(MAX_RETRY_INTERVAL_MS);
       }
     }
+  }
+
+  #setNoticeUnpublished(isUnpublished: boolean): void {
+    if (this.isNoticeUnpublished === isUnpublished) return;
+    this.isNoticeUnpublished = isUnpublished;
+    this.refresh();
   }
 
   /** Compares the lists of a weak quorum, unless the result comes first. One node can omit bids. */
@@ -424,6 +473,7 @@ export class Session extends Observable {
       }
       if (isThorough && !hasAllVerdicts) throw new Error("Some answers are not yet known.");
       this.hasAllBids ||= isThorough;
+      if (isThorough) this.#recoveryWakeup.set();
       this.isComparisonPending &&= scope === "one_node";
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {

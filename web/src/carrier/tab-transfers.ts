@@ -8,6 +8,20 @@
 /** How long a tab may take to answer a ping before another takes over its items. */
 const PING_TIMEOUT_MS = 2_000;
 
+/** How long a tab waits for its turn. A suspended tab keeps its locks. */
+const TURN_TIMEOUT_MS = 5_000;
+
+/** Runs `task` while no other tab runs one in `scope`, or else after a timeout. */
+export async function runInTurn(scope: string, task: () => Promise<void>): Promise<void> {
+  let result: Promise<void> | undefined;
+  try {
+    const signal = AbortSignal.timeout(TURN_TIMEOUT_MS);
+    await navigator.locks.request(scope, { signal }, () => (result = task()));
+  } catch {
+    await (result ?? task());
+  }
+}
+
 /** A transfer that another tab runs. */
 export interface OtherTransfer {
   lockName: string;

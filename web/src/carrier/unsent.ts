@@ -55,7 +55,16 @@ export function createUnsentNotice(
   const render = () => {
     if (session.task) return;
     const isOpen = monitor.mayBeBidding;
-    const missedIds = isOpen ? [] : prices.listUnsentLanes().map((lane) => lane.id);
+    // A round whose ending is unknown may have been cancelled, and then no price was missed.
+    const { phase } = monitor;
+    const hasClosed =
+      !isOpen &&
+      phase !== "cancelled" &&
+      (phase !== "ended" || session.round.results !== undefined);
+    const missedLanes = hasClosed ? prices.listUnsentLanes() : [];
+    const missedIds = missedLanes.flatMap(({ id, index }) =>
+      session.round.withdrawnLanes.has(index) ? [] : id,
+    );
     const unsentCount = isOpen ? session.lanes.filter((saved) => isUnsent(saved.bid)).length : 0;
     const hasChanges = prices.hasUnsavedChanges;
     guard([missedIds.join(), unsentCount, hasChanges], () =>

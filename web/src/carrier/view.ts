@@ -48,7 +48,7 @@ async function createSessionCards(
     // Bids that are unsent at the close may have been sent from another tab.
     biddingGuard([monitor.mayBeBidding], () => void session.adoptSavedBook());
     prices.element.hidden = !monitor.mayBeBidding;
-    guard([round.results, session.isCancelled, session.withdrawnLanes.length], () =>
+    guard([round.results, session.isCancelled, session.isClaiming, round.withdrawnLanes], () =>
       session.refresh(),
     );
     session.followRound();
@@ -84,7 +84,7 @@ async function createSessionCards(
     createProgressCard(session),
     createUnsentNotice(session, prices, monitor),
     createAwardsCard(session, monitor),
-    createBidsCard(session),
+    createBidsCard(session, monitor),
     prices.element,
     createRestoreCard(session),
   ];

@@ -10,7 +10,10 @@ import {
   createUserText,
   setChildren,
 } from "../ui/dom";
-import { formatCountdown, formatTime } from "../ui/format";
+import { formatCount, formatCountdown, formatTime } from "../ui/format";
+
+/** The tables mark every withdrawn lane. */
+const MAX_LISTED_LANE_COUNT = 5;
 
 const STAGES = ["Keys", "Bidding", "Tally", "Claims", "Awards"];
 
@@ -95,9 +98,9 @@ function listWarnings(monitor: Monitor): string[] {
     overview.progress?.round === monitor.selectedRound ? overview.progress : undefined;
   const outage = describeAvailability(monitor);
   const warnings = [outage];
-  if (!outage && progress?.holdEndTime) {
+  if (!outage && monitor.holdEndTime) {
     warnings.push(
-      `An outage at the close holds the result until ${formatTime(progress.holdEndTime)}. The exchange can still extend or cancel the round.`,
+      `An outage at the close holds the result until ${formatTime(monitor.holdEndTime)}. The exchange can still extend or cancel the round.`,
     );
   } else if (!outage && progress?.delayReason && phase !== "awaiting_manifest")
     warnings.push(`The nodes report: ${progress.delayReason}`);
@@ -111,12 +114,12 @@ function listWarnings(monitor: Monitor): string[] {
     warnings.push(
       `Round ${previous} was cancelled, and its bids are not carried over: bid again in this round.`,
     );
-  const withdrawnIds = (progress?.withdrawnLanes ?? []).flatMap(
-    (index) => round?.lanes[index]?.id ?? [],
-  );
-  if (withdrawnIds.length > 0 && phase !== "cancelled") {
+  if (round && round.withdrawnLanes.size > 0 && !round.results && phase !== "cancelled") {
+    const ids = round.lanes.flatMap(({ id, index }) => (round.withdrawnLanes.has(index) ? id : []));
+    const otherCount = ids.length - MAX_LISTED_LANE_COUNT;
+    const others = otherCount > 0 ? ` and ${formatCount(otherCount, "other lane")}` : "";
     warnings.push(
-      `The exchange has withdrawn these lanes, so a bid on them is never decrypted and wins nothing: ${withdrawnIds.join(", ")}.`,
+      `The exchange has withdrawn these lanes, so a bid on them is never decrypted and wins nothing: ${ids.slice(0, MAX_LISTED_LANE_COUNT).join(", ")}${others}.`,
     );
   }
   if (phase !== "cancelled") warnings.push(loadError);
@@ -148,9 +151,11 @@ function describePhase(monitor: Monitor): string {
   if (phase === "cancelled" && ending?.cancellationText) return ending.cancellationText;
   if (phase === "cancelled" && (monitor.isAbandoned || round?.results))
     return "The round was cancelled: its committee abandoned it, so it has no awards.";
-  if (phase === "ended" && (loadError ?? round?.results))
+  if (phase === "ended" && monitor.isEndingMissing && (loadError ?? round?.results))
     return "The round has ended. The page cannot tell whether it was cancelled.";
   if (!phase) return "Asking the nodes for the current round.";
+  if (phase === "closing" && monitor.holdEndTime)
+    return "Bidding has closed, but the result is on hold after an outage.";
   // Without a quorum, the nodes make no progress with what the phase's description says they do.
   const isStalled = overview.availability === "delayed" || overview.availability === "unreachable";
   return (isStalled ? PHASES[phase].stalledDescription : undefined) ?? PHASES[phase].description;

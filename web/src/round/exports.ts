@@ -20,7 +20,8 @@ export function createExportButtons(
     const button = actions.createButton(`↓ ${format}`, async () => {
       if (kind !== "lanes") await round.loadDocument("result");
       if (kind === "awards") await round.loadAwardCounts();
-      for (const output of await jobs.runJobs(round, [createExportJob(kind, format)])) {
+      const job = createExportJob(kind, format, Uint32Array.from(round.withdrawnLanes));
+      for (const output of await jobs.runJobs(round, [job])) {
         saveFile(`round-${round.terms.id}-${kind}.${format}`, output);
       }
     });

@@ -72,12 +72,12 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
   const { lane, status, clearingPrice, unfilled } = row;
   const explanations: Record<LaneStatus, string | undefined> = {
     cleared: unfilled
-      ? `Shortfall: ${formatCount(unfilled, "carrier")} fewer than the demand claimed an award.`
+      ? `Shortfall: ${row.undisclosed ? "at least " : ""}${formatCount(unfilled, "carrier")} fewer than the demand claimed an award.`
       : undefined,
     uncleared: "Supply is below demand at every price, so nobody is awarded the lane.",
     withheld: `The lane has fewer than ${round.terms.minBids} bids, so its total stays encrypted.`,
     no_bids: "No carrier bid on this lane.",
-    withdrawn: "The exchange withdrew the lane before the close, so its total stays encrypted.",
+    withdrawn: "The exchange withdrew the lane, so its total stays encrypted.",
   };
   const explanation = row.isRelisted
     ? "The exchange has proved that fewer qualifying bids were claimed than the demand. It awards the lane to nobody, and offers it again."
@@ -138,13 +138,13 @@ function sumValues(rows: Row[], getValue: (row: Row) => number | undefined): num
   return rows.reduce((sum, row) => sum + (getValue(row) ?? 0), 0);
 }
 
-function describeUnfilledDemand(rows: Row[], hasAwards: boolean): string {
+function describeUnfilledDemand(rows: Row[], hasAwards: boolean, isExact: boolean): string {
   const sumUnfilled = (isCleared: boolean) =>
     formatCount(
       sumValues(rows, (row) => ((row.status === "cleared") === isCleared ? row.unfilled : 0)),
     );
   const cleared = hasAwards
-    ? `, and ${sumUnfilled(true)} on cleared lanes whose winners did not claim.`
+    ? `, and ${isExact ? "" : "at least "}${sumUnfilled(true)} on cleared lanes whose winners did not claim.`
     : ". It grows where winners do not claim.";
   return `Unfilled demand: ${sumUnfilled(false)} on lanes that did not clear${cleared}`;
 }
@@ -181,9 +181,12 @@ function createColumns(round: LoadedRound, hasAwards: boolean): Column<Row>[] {
       },
       {
         title: "Unfilled",
-        render: ({ unfilled, isRelisted }) =>
+        render: ({ unfilled, undisclosed, isRelisted }) =>
           !!unfilled &&
-          createBadge("warning", isRelisted ? "Re-listed" : `${formatCount(unfilled)} short`),
+          createBadge(
+            "warning",
+            isRelisted ? "Re-listed" : `${undisclosed ? "≥ " : ""}${formatCount(unfilled)} short`,
+          ),
       },
     );
   }
@@ -282,7 +285,7 @@ export function createResultsCard(
       claims ? " and awards." : ".",
     ),
     createFigures(figures),
-    createHint(describeUnfilledDemand(rows, hasAwards)),
+    createHint(describeUnfilledDemand(rows, hasAwards, !hasUndisclosed)),
     totals &&
       createHint(
         "Only the exchange and each winner know who won. A count stays undisclosed where it could point to a winner.",

@@ -24,11 +24,20 @@ import { createPreviousRoundLink } from "./previous";
 import { createResultsCard } from "./results";
 
 function createLanesCard(round: LoadedRound, jobs: JobRunner): TableCard {
+  const isWithdrawn = (lane: LaneView) => round.withdrawnLanes.has(lane.index);
   const table = new LaneTable<LaneView>({
     label: "lanes",
     getLane: (lane) => lane,
+    filters: round.withdrawnLanes.size > 0 ? { Withdrawn: isWithdrawn } : undefined,
     columns: [
-      { title: "Lane", className: "wide", render: renderLaneDetails },
+      {
+        title: "Lane",
+        className: "wide",
+        render: (lane) => [
+          ...renderLaneDetails(lane),
+          isWithdrawn(lane) && createBadge("warning", "Lane withdrawn"),
+        ],
+      },
       { title: "Demand", className: "number", render: (lane) => formatCount(lane.demand) },
       {
         title: "Lowest price",
@@ -133,7 +142,7 @@ export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement 
       ),
     );
     const hasEnded = monitor.phase === "completed";
-    lanesGuard([round, round?.results, hasEnded], () => {
+    lanesGuard([round, round?.results, round?.withdrawnLanes, hasEnded], () => {
       const previous = shown?.round === round ? shown?.table.getState() : undefined;
       const card =
         round &&

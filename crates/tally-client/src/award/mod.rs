@@ -15,7 +15,7 @@ pub use self::dispute::{Dispute, DisputeError, ProvenFault};
 pub use self::exchange::{
     AwardKeyMismatch, Awards, LaneNotShort, NonDeclarer, Publication, SelectionError,
 };
-pub use self::outcome::{CarrierAwards, LaneOutcome, OutcomeKind};
+pub use self::outcome::{CarrierAwards, LaneOutcome, OpenedLane, OutcomeKind, SealedLane};
 pub use self::proof::{AwardProof, AwardProofError, AwardRecord, ProvenAwards, ProvenLane};
 use crate::DocumentError;
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Decision, NoticeFault};
 use tally_crypto::bid::{BidSecret, recover_bid_secret};
 use tally_protocol::{
@@ -23,7 +24,7 @@ pub enum OutcomeKind {
     BidNotCounted,
     /// The bid would qualify, but has no verdict.
     BidUnknown,
-    /// The exchange withdrew the lane before the close.
+    /// The exchange withdrew the lane.
     Withdrawn,
     /// The exchange awards the short lane to nobody, and offers it again.
     Relisted {
@@ -184,6 +185,43 @@ impl LaneOutcome {
     }
 }
 
+/// A declaration with what opens its notice. Opening takes milliseconds, so a page does it on workers.
+/// It can reveal the bid's price.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct SealedLane {
+    entry: LaneStanding,
+    /// The encoding of the bid's secret, if the book has it.
+    secret: Option<Vec<u8>>,
+    /// The lane's part of the notice, once that is loaded.
+    notice: Option<Vec<u8>>,
+}
+
+/// What a [`SealedLane`] holds.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct OpenedLane {
+    entry: LaneStanding,
+    step: Option<u16>,
+    verdict: Option<Result<Decision, NoticeFault>>,
+}
+
+impl SealedLane {
+    /// Decrypts and checks the notice. Returns `None` if neither the book nor `key` gives the bid's secret.
+    pub fn open(&self, round: &VerifiedRound, key: &SigningKey) -> Option<OpenedLane> {
+        let entry = self.entry;
+        let secret = match &self.secret {
+            Some(bytes) => BidSecret::from_bytes(bytes).ok()?,
+            None => recover_secret(round, key, &entry)?,
+        };
+        let open_notice =
+            |notice| (entry.to_position(round, &key.public_key())).open_notice(&secret, notice);
+        Some(OpenedLane {
+            entry,
+            step: secret.step(),
+            verdict: self.notice.as_deref().and_then(open_notice),
+        })
+    }
+}
+
 /// What a carrier has of the end of a round. Every document in it must be verified.
 #[derive(Clone, Debug, Default)]
 pub struct CarrierAwards {
@@ -223,6 +261,33 @@ impl CarrierAwards {
         key: &SigningKey,
         book: &BidBook,
     ) -> Vec<LaneOutcome> {
+        let sealed_lanes = self.list_sealed_lanes(round, book);
+        let opened_lanes =
+            Vec::from_iter(sealed_lanes.iter().filter_map(|lane| lane.open(round, key)));
+        self.list_opened_outcomes(round, summaries, key, book, &opened_lanes)
+    }
+
+    /// Returns the lanes of the standing. They change only with the standing and the notice.
+    pub fn list_sealed_lanes(&self, round: &VerifiedRound, book: &BidBook) -> Vec<SealedLane> {
+        let notices = (self.standing.as_ref().zip(self.notice.as_ref()))
+            .map(|(published, notice)| notice.statement.split_lanes(round, &published.standing));
+        let create_lane = |(index, entry): (usize, &LaneStanding)| SealedLane {
+            entry: *entry,
+            secret: find_saved_secret(book, entry).map(|secret| secret.to_bytes().to_vec()),
+            notice: notices.as_ref().map(|notices| notices[index].to_vec()),
+        };
+        (self.list_declared().iter().enumerate().map(create_lane)).collect()
+    }
+
+    /// As [`Self::list_outcomes`], where `opened_lanes` are from all of [`Self::list_sealed_lanes`].
+    pub fn list_opened_outcomes(
+        &self,
+        round: &VerifiedRound,
+        summaries: &[LaneSummary],
+        key: &SigningKey,
+        book: &BidBook,
+        opened_lanes: &[OpenedLane],
+    ) -> Vec<LaneOutcome> {
         let mut outcomes = BTreeMap::new();
         let mut insert_outcome = |lane: LaneIndex, step, kind| {
             let summary = summaries[lane.0 as usize];
@@ -260,15 +325,12 @@ impl CarrierAwards {
                 self.get_claim_state(round, key, lane, saved),
             );
         }
-        let notices = (self.standing.as_ref().zip(self.notice.as_ref()))
-            .map(|(published, notice)| notice.statement.split_lanes(round, &published.standing));
-        for (index, entry) in self.list_declared().iter().enumerate() {
-            let Some(secret) = find_secret(round, key, book, entry) else {
-                continue;
-            };
-            let verdict = notices.as_ref().and_then(|notices| {
-                (entry.to_position(round, &key.public_key())).open_notice(&secret, notices[index])
-            });
+        for &OpenedLane {
+            entry,
+            step,
+            verdict,
+        } in opened_lanes
+        {
             let kind = match verdict {
                 None => OutcomeKind::Claimed,
                 Some(Ok(Decision::Awarded)) => match &self.openings {
@@ -290,7 +352,7 @@ impl CarrierAwards {
                 },
                 Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
             };
-            insert_outcome(entry.lane, secret.step(), kind);
+            insert_outcome(entry.lane, step, kind);
         }
         outcomes.into_values().collect()
     }
@@ -387,15 +449,22 @@ pub(super) fn find_secret(
     book: &BidBook,
     entry: &LaneStanding,
 ) -> Option<BidSecret> {
-    let ephemeral = &entry.answer[0];
-    let saved = (book.lanes().get(&entry.lane)).and_then(|saved| saved.find_secret(ephemeral));
-    saved.cloned().or_else(|| {
-        let context = round.get_bid_context(&key.public_key(), entry.lane);
-        recover_bid_secret(
-            round.encryption_key(),
-            &key.derive_root_secret(),
-            &context,
-            ephemeral,
-        )
-    })
+    (find_saved_secret(book, entry).cloned()).or_else(|| recover_secret(round, key, entry))
+}
+
+fn find_saved_secret<'a>(book: &'a BidBook, entry: &LaneStanding) -> Option<&'a BidSecret> {
+    book.lanes().get(&entry.lane)?.find_secret(&entry.answer[0])
+}
+
+fn recover_secret(
+    round: &VerifiedRound,
+    key: &SigningKey,
+    entry: &LaneStanding,
+) -> Option<BidSecret> {
+    recover_bid_secret(
+        round.encryption_key(),
+        &key.derive_root_secret(),
+        &round.get_bid_context(&key.public_key(), entry.lane),
+        &entry.answer[0],
+    )
 }

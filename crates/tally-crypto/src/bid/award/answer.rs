@@ -118,7 +118,7 @@ impl AnswerCounts {
 }
 
 /// What became of a declaration.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Decision {
     /// The bid says no at the clearing price.
     AbovePrice,

@@ -30,7 +30,16 @@ const OUTRANKED_TAG: u8 = 2;
 const RELISTED_TAGS: [u8; 2] = [4, 5];
 
 /// How a notice breaks the award rule. An honest exchange causes none of these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
 pub enum NoticeFault {
     /// The length, the tag or the padding is wrong.
     #[error("the notice does not decrypt to a decision")]

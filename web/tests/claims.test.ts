@@ -1,0 +1,142 @@
+// Claims without a click, and what the page says while the end of a round is loading.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  clickButton,
+  downloadFile,
+  getCard,
+  importKey,
+  launchBrowser,
+  openPage,
+  uploadFile,
+  waitForFigure,
+  waitForText,
+} from "./browser";
+import { Committee } from "./committee";
+
+/** The page's benchmark for a large carrier is this file with `LANE_COUNT=1500`. */
+const LANE_COUNT = Number(process.env.LANE_COUNT ?? 20);
+const LANE_IDS = Array.from({ length: LANE_COUNT }, (_, index) => `L${index}`);
+const LANE_TEXT = `${LANE_COUNT.toLocaleString("en-US")} lanes`;
+const CLAIM_PERIOD_S = 30 + Math.floor(LANE_COUNT / 25);
+
+const committee = new Committee();
+let browser: Browser;
+let page: Page;
+let stopExtending: (() => Promise<void>) | undefined;
+let releaseEnding: () => void;
+
+function formatRows(price: number): string {
+  return LANE_IDS.map((id) => `${id},${price}`).join("\n");
+}
+
+/** Delays the requests that match `pattern`. `isRequested` resolves at the first one. */
+async function delayRequests(
+  viewer: Page,
+  pattern: RegExp,
+): Promise<{ isRequested: Promise<void>; release: () => void }> {
+  const resolvers: (() => void)[] = [];
+  const isRequested = new Promise<void>((resolve) => resolvers.push(resolve));
+  const isReleased = new Promise<void>((resolve) => resolvers.push(resolve));
+  await viewer.route(pattern, (route) => {
+    resolvers[0]?.();
+    return isReleased.then(() => route.continue());
+  });
+  return { isRequested, release: () => resolvers[1]?.() };
+}
+
+before(async () => {
+  await committee.start(4);
+  const rows = LANE_IDS.map((id) => `${id},Reno,Boise,1000,10,2`);
+  await committee.openRound(
+    ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
+    `--close +45s --claim-period ${CLAIM_PERIOD_S}s`,
+  );
+  stopExtending = committee.keepRoundOpen();
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(page, committee.readFile("carrier/secret.key"));
+  await uploadFile(page, "Upload a filled-in sheet", "a.csv", `lane,price\n${formatRows(1100)}`);
+  await clickButton(page, "Review bids");
+  await clickButton(page, "Encrypt and send");
+  // The rivals never claim, so the public counts leave open who qualified.
+  for (const [id, price] of Object.entries({ B: 1200, C: 1300, D: 1300, E: 1300 }))
+    await committee.submitPrices(id, formatRows(price));
+  await waitForFigure(page, "Accepted", LANE_COUNT.toLocaleString("en-US"));
+  await stopExtending();
+  releaseEnding = (await delayRequests(page, /\/ending/)).release;
+});
+
+after(async () => {
+  await stopExtending?.();
+  committee.stop();
+  await browser.close();
+});
+
+test("the calendar file has the earliest claim deadline of the extended round", async () => {
+  const status = JSON.parse(await committee.run("round status --json")) as { close_time: number };
+  const deadline = new Date(new Date(status.close_time).getTime() + 1_000 * CLAIM_PERIOD_S);
+  await waitForText(page, "The round was extended.");
+  const { name, content } = await downloadFile(page, "Add the claim deadline to a calendar");
+  assert.equal(name, "round-1-claim.ics");
+  const expected = `DTEND:${deadline.toISOString().replace(/[-:]|\.\d+/g, "")}`;
+  assert.ok(content.toString().includes(expected), `${content.toString()} lacks ${expected}`);
+});
+
+test("an open, unlocked page claims by itself", async () => {
+  await committee.run("round result --wait 3m");
+  await waitForText(page, `has received your claim on ${LANE_TEXT}`);
+});
+
+test("a round whose ending is still loading is not said to be possibly cancelled", async () => {
+  await committee.run("exchange award --wait 5m");
+  await waitForText(page, "The round has ended.");
+  assert.doesNotMatch(await page.locator("main").innerText(), /cannot tell/);
+  releaseEnding();
+  await waitForText(page, `You were awarded ${LANE_TEXT}.`);
+  await page.context().close();
+});
+
+test("a notice that is still loading is not said to be unsent, and workers open it", async (context) => {
+  const device = await openPage(browser, `${committee.pageUrl}#bid`);
+  const notice = await delayRequests(device, /\/notice/);
+  await device.evaluate(`
+    window.jobCount = 0;
+    const { postMessage } = Worker.prototype;
+    Worker.prototype.postMessage = function (message) {
+      window.jobCount += Number(message instanceof Uint8Array);
+      postMessage.call(this, message);
+    };
+    window.longTasks = [];
+    new PerformanceObserver((list) => longTasks.push(...list.getEntries().map((entry) => entry.duration)))
+      .observe({ type: "longtask" });
+  `);
+  const startTime = performance.now();
+  await importKey(device, committee.readFile("carrier/secret.key"));
+  await notice.isRequested;
+  await waitForFigure(device, "Accepted", LANE_COUNT.toLocaleString("en-US"));
+  const text = await getCard(device, "Your awards").innerText();
+  const jobCount = await device.evaluate<number>("jobCount");
+  notice.release();
+  await waitForText(device, `You were awarded ${LANE_TEXT}.`);
+  const durations = await device.evaluate<number[]>("longTasks");
+  context.diagnostic(
+    `awards after ${Math.round(performance.now() - startTime)} ms; main thread blocked for ${durations.reduce((sum, value) => sum + value, 0)} ms, at most ${Math.max(0, ...durations)} ms at once`,
+  );
+  assert.match(text, /are not loaded yet/);
+  assert.ok((await device.evaluate<number>("jobCount")) > jobCount);
+  await device.context().close();
+});
+
+test("unfilled demand is called a lower bound while counts are undisclosed", async () => {
+  const visitor = await openPage(browser, committee.pageUrl);
+  if (LANE_COUNT > 100) await clickButton(visitor, "Load the award counts");
+  await waitForText(getCard(visitor, "Results"), "Undisclosed");
+  const text = await getCard(visitor, "Results").innerText();
+  assert.match(text, /and at least [\d,]+ on cleared lanes whose winners did not claim/);
+  assert.doesNotMatch(text, /(?<!≥ )1 short/);
+});
