@@ -60,4 +60,4 @@ pub use roster::{
 };
 pub use row::Row;
 pub use table::Table;
-pub use write::{Format, Value, WriteError, write_table};
+pub use write::{Format, Value, WriteError, write_rows, write_table};

@@ -70,6 +70,9 @@ pub struct RosterEntry {
     pub status: CarrierStatus,
     /// The keys that it had before. They may be stolen, so no carrier can have them again.
     pub revoked_keys: Vec<PublicKey>,
+    /// Its text in each column of [`RosterSheet::detail_titles`]. Blanks at the end are omitted.
+    #[serde(skip)]
+    pub details: Vec<String>,
 }
 
 /// The content of a roster.
@@ -77,14 +80,16 @@ pub struct RosterEntry {
 pub struct RosterSheet {
     /// The carriers, in the order of the rows.
     pub entries: Vec<RosterEntry>,
+    /// The titles of the exchange's own columns, such as a contact's name and phone number.
+    pub detail_titles: Vec<String>,
     /// What was left out, or taken although it is hidden.
     pub warnings: Vec<String>,
 }
 
-/// As [`read_roster_sheet`], without the warnings. It accepts an id with a comment marker, so that a
-/// command can suspend that carrier.
-pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
-    read_sheet(bytes, false).map(|sheet| sheet.entries)
+/// As [`read_roster_sheet`], but accepts an id with a comment marker, so that a command can suspend
+/// that carrier.
+pub fn read_roster(bytes: &[u8]) -> Result<RosterSheet, Errors> {
+    read_sheet(bytes, false)
 }
 
 /// Reads a roster in the order of its rows. Without a `status` column, every carrier is active.
@@ -153,6 +158,7 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
                 carrier: Carrier { id, public_key },
                 status,
                 revoked_keys,
+                details: list_details(&table, row),
             });
         }
     }
@@ -161,8 +167,29 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
     }
     errors.into_result(RosterSheet {
         entries,
+        detail_titles: (table.other_headers().iter())
+            .map(|header| header.title.clone())
+            .collect(),
         warnings: table.list_warnings("carriers"),
     })
+}
+
+/// Returns the text of each further column. No bid depends on it, so an unusable cell is no error.
+fn list_details(table: &Table, row: Row) -> Vec<String> {
+    let get_detail = |header: &Header| {
+        let cell = row.find_cell_at(header.column_index);
+        // A cell that is struck through or has no current result counts as blank.
+        match cell
+            .filter(|cell| cell.fault.is_none())
+            .and_then(Cell::as_text)
+        {
+            Some(text) => text.to_owned(),
+            None => row.get_line(header).unwrap_or_default(),
+        }
+    };
+    let mut details = Vec::from_iter(table.other_headers().iter().map(get_detail));
+    while details.pop_if(|text| text.is_empty()).is_some() {}
+    details
 }
 
 /// Refuses a column of marks that can select carriers, unless each carrier has a status.
@@ -334,22 +361,29 @@ fn get_status(row: Row, exclusions: &ExclusionChecker) -> Result<CarrierStatus, 
         })
 }
 
-/// Returns the file that [`read_roster`] reads as `entries`.
-pub fn write_roster(format: Format, entries: &[RosterEntry]) -> Result<Vec<u8>, WriteError> {
+/// Returns the file that [`read_roster`] reads as `detail_titles` and `entries`.
+pub fn write_roster(
+    format: Format,
+    detail_titles: &[String],
+    entries: &[RosterEntry],
+) -> Result<Vec<u8>, WriteError> {
     let has_revoked_keys = entries.iter().any(|entry| !entry.revoked_keys.is_empty());
-    let header = [ID, KEY, STATUS, REVOKED_KEYS].map(|column| column.name);
-    let header = &header[..header.len() - usize::from(!has_revoked_keys)];
+    let mut header = vec![ID.name, KEY.name, STATUS.name];
+    header.extend(has_revoked_keys.then_some(REVOKED_KEYS.name));
+    header.extend(detail_titles.iter().map(String::as_str));
     let convert_row = |entry: &RosterEntry| {
         let revoked_keys = Vec::from_iter(entry.revoked_keys.iter().map(PublicKey::to_string));
-        let cells = [
+        let mut cells = vec![
             entry.carrier.id.clone(),
             entry.carrier.public_key.to_string(),
             entry.status.code().to_owned(),
-            revoked_keys.join(" "),
         ];
-        cells.into_iter().take(header.len()).map(Value::Text)
+        cells.extend(has_revoked_keys.then(|| revoked_keys.join(" ")));
+        cells.extend_from_slice(&entry.details);
+        cells.resize(header.len(), String::new());
+        cells.into_iter().map(Value::Text)
     };
-    write_rows(format, header, entries.iter().map(convert_row))
+    write_rows(format, &header, entries.iter().map(convert_row))
 }
 
 #[cfg(test)]
@@ -372,17 +406,21 @@ mod tests {
             },
             status: [CarrierStatus::Active, CarrierStatus::Suspended][usize::from(index % 2)],
             revoked_keys: Vec::from_iter((0..index).map(|other| derive_key(10 * index + other))),
+            details: (["+1 555 0100", "", "12 Main St,\nReno"][..usize::from(index % 2) * 3]
+                .iter())
+            .map(|text| text.to_string())
+            .collect(),
         };
         let entries: Vec<_> = ids.into_iter().zip(0..).map(create_entry).collect();
         for format in [Format::Csv, Format::Xlsx] {
-            assert_eq!(
-                read_roster(&write_roster(format, &entries).unwrap()).as_ref(),
-                Ok(&entries)
-            );
-            assert_eq!(
-                read_roster(&write_roster(format, &[]).unwrap()),
-                Ok(Vec::new())
-            );
+            let titles = ["Phone", "E-mail", "Address"].map(str::to_owned);
+            for entries in [&entries[..], &[]] {
+                let sheet = read_roster(&write_roster(format, &titles, entries).unwrap()).unwrap();
+                assert_eq!(
+                    (&sheet.detail_titles[..], &sheet.entries[..]),
+                    (&titles[..], entries)
+                );
+            }
         }
     }
 

@@ -86,7 +86,7 @@ pub fn write_table<const N: usize>(
 }
 
 /// As [`write_table`], for a number of columns that is not constant.
-pub(crate) fn write_rows(
+pub fn write_rows(
     format: Format,
     header: &[&str],
     rows: impl IntoIterator<Item: IntoIterator<Item = Value>>,

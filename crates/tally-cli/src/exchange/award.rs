@@ -12,8 +12,10 @@ use tally_protocol::{
     Committee, Declarations, LaneAward, LaneSummary, Manifest, NodeSet, PublishedDeclarations,
     RoundId, SigningKey, VerifiedRound,
 };
-use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
+use tally_sheets::{Format, RosterSheet, WriteError, write_lanes};
 
+use super::award_sheet::{format_spend, sum_spend, write_award_sheet};
+use super::contacts::Contacts;
 use super::relist::RelistArguments;
 use super::revoked::{RevokedAwards, RevokedWinner};
 use super::roster::RosterArgument;
@@ -39,7 +41,8 @@ The files name winners and likely winners: keep them private. Running the comman
 Exit codes: 0 a quorum of nodes has the notices, 1 the round is cancelled or needs --confirm-selection,
 3 the round has not ended, or too few nodes have the notices.")]
 pub struct Arguments {
-    /// Write the table of `tally round awards`, with the carriers, to this .csv or .xlsx file.
+    /// Write the winners and backups, with the routes, the spend and the roster's own columns, to this
+    /// .csv or .xlsx file.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     /// Write the demand that no award meets, as a lane sheet for `tally exchange create`.
@@ -128,33 +131,39 @@ impl<'a> Shortfalls<'a> {
         }
     }
 
-    fn write_non_declarers(&self, format: Format) -> Result<Vec<u8>, WriteError> {
+    fn write_non_declarers(
+        &self,
+        format: Format,
+        contacts: &Contacts,
+    ) -> Result<Vec<u8>, WriteError> {
         let rows = self.lanes.iter().flat_map(|lane| {
             (lane.non_declarers.iter()).map(|id| {
-                [
+                let cells = [
                     lane.lane_id.into(),
                     lane.shortfall.into(),
                     lane.undeclared_supply.into(),
                     (*id).into(),
-                ]
+                ];
+                (Some(*id), cells)
             })
         });
-        write_table(
+        contacts.write_table(
             format,
             ["lane_id", "shortfall", "undeclared_supply", "carrier_id"],
             rows,
         )
     }
 
-    fn write_ranking(&self, format: Format) -> Result<Vec<u8>, WriteError> {
+    fn write_ranking(&self, format: Format, contacts: &Contacts) -> Result<Vec<u8>, WriteError> {
         let rows = (self.ranking.iter()).map(|entry| {
-            [
+            let cells = [
                 entry.carrier_id.into(),
                 entry.short_lane_count.into(),
                 entry.proven_lane_count.into(),
-            ]
+            ];
+            (Some(entry.carrier_id), cells)
         });
-        write_table(format, Self::RANKING_COLUMNS, rows)
+        contacts.write_table(format, Self::RANKING_COLUMNS, rows)
     }
 
     fn format_ranking(&self) -> String {
@@ -179,7 +188,7 @@ impl<'a> Shortfalls<'a> {
     }
 }
 
-fn export_sheet(
+pub(super) fn export_sheet(
     path: &Option<PathBuf>,
     write: impl FnOnce(Format) -> Result<Vec<u8>, WriteError>,
 ) -> anyhow::Result<()> {
@@ -256,30 +265,35 @@ impl Arguments {
         (paths.into_iter().flatten()).try_for_each(|path| Format::from_path(path).map(drop))
     }
 
-    /// Warns of the winners whose key was revoked, and writes `--revoked`. Without that option, an
-    /// unreadable roster does not delay the notices.
+    /// Without `--revoked`, an unreadable roster does not delay the notices.
+    fn read_roster(&self, output: &Output) -> anyhow::Result<Option<RosterSheet>> {
+        match self.roster.read_sheet() {
+            Err(error) if self.revoked.is_none() => {
+                output.print_message(&format!(
+                    "Warning: the winners were not compared with --roster, and no file has its columns: {error}"
+                ));
+                Ok(None)
+            }
+            result => Ok(Some(result?)),
+        }
+    }
+
+    /// Warns of the winners whose key was revoked, and writes `--revoked`.
     fn report_revoked_winners<'a>(
         &self,
         manifest: &'a Manifest,
         awards: &[LaneAward],
+        roster: &RosterSheet,
         output: &Output,
-    ) -> anyhow::Result<Option<Vec<RevokedWinner<'a>>>> {
-        let revoked = match RevokedAwards::find(manifest, awards, &self.roster.roster_path) {
-            Err(error) if self.revoked.is_none() => {
-                output.print_message(&format!(
-                    "Warning: the winners were not compared with --roster: {error}"
-                ));
-                return Ok(None);
-            }
-            result => result?,
-        };
+    ) -> anyhow::Result<Vec<RevokedWinner<'a>>> {
+        let revoked = RevokedAwards::find(manifest, awards, &roster.entries);
         export_sheet(&self.revoked, |format| {
             write_lanes(manifest, &revoked.lanes, format)
         })?;
         if let Some(warning) = revoked.format_warning() {
             output.print_message(&warning);
         }
-        Ok(Some(revoked.winners))
+        Ok(revoked.winners)
     }
 }
 
@@ -332,19 +346,24 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         let rows = list_awards(manifest, &summaries, &lane_awards);
         let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
         let shortfalls = Shortfalls::new(manifest, &published.declarations, &awards, &lane_awards);
+        let spend = sum_spend(manifest, &summaries, &lane_awards);
+        let roster = arguments.read_roster(output)?;
+        let contacts = Contacts::new(roster.as_ref());
         export_sheet(&arguments.output, |format| {
-            write_awards(format, rows.clone())
+            write_award_sheet(format, manifest, &rows, &contacts)
         })?;
         export_sheet(&arguments.unfilled, |format| {
             write_lanes(manifest, &unfilled_lanes, format)
         })?;
         export_sheet(&arguments.non_declarers, |format| {
-            shortfalls.write_non_declarers(format)
+            shortfalls.write_non_declarers(format, &contacts)
         })?;
         export_sheet(&arguments.ranking, |format| {
-            shortfalls.write_ranking(format)
+            shortfalls.write_ranking(format, &contacts)
         })?;
-        let revoked_winners = arguments.report_revoked_winners(manifest, &lane_awards, output)?;
+        let revoked_winners = (roster.as_ref())
+            .map(|roster| arguments.report_revoked_winners(manifest, &lane_awards, roster, output))
+            .transpose()?;
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
@@ -358,6 +377,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "round": id,
             "award_rule": manifest.award_rule,
             "awarded_count": lane_awards.iter().map(|award| award.winners.len()).sum::<usize>(),
+            "spend": spend,
             "shortfall": lane_awards.iter().map(|award| u64::from(award.shortfall)).sum::<u64>(),
             "unfilled_lane_count": unfilled_lanes.len(),
             "relisted_lanes": list_lane_ids(manifest, &relisted_lanes),
@@ -376,6 +396,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             let fields = format_fields([
                 ("Round", Some(format!("{id} ({})", manifest.title))),
                 ("Awards", Some(summarize_awards(&rows))),
+                ("Spend", spend.as_ref().and_then(format_spend)),
                 ("Unfilled lanes", Some(unfilled_lanes.len().to_string())),
                 ("Notices", Some(notices)),
                 (

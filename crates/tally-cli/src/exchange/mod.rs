@@ -2,6 +2,8 @@
 
 mod amend;
 mod award;
+mod award_sheet;
+mod contacts;
 mod create;
 mod key;
 mod proposal;

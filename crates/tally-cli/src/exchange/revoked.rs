@@ -1,14 +1,12 @@
 //! The winners whose keys the exchange has revoked since it created their round.
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::Path;
 
 use serde::Serialize;
 use tally_protocol::{Carrier, Lane, LaneAward, Manifest};
-use tally_sheets::{CarrierStatus, RosterEntry, read_roster};
+use tally_sheets::{CarrierStatus, RosterEntry};
 
 use crate::output::format_table;
-use crate::sheets::InputErrors;
 
 #[derive(Serialize)]
 pub struct RevokedWinner<'a> {
@@ -35,15 +33,8 @@ fn find_cause(carrier: &Carrier, entry: Option<&&RosterEntry>) -> Option<&'stati
 }
 
 impl<'a> RevokedAwards<'a> {
-    /// Compares the winners of `awards` with the roster at `roster_path`.
-    pub fn find(
-        manifest: &'a Manifest,
-        awards: &[LaneAward],
-        roster_path: &Path,
-    ) -> Result<Self, InputErrors> {
-        let mut errors = InputErrors::default();
-        let roster = errors.read_sheet(roster_path, read_roster);
-        errors.into_result()?;
+    /// Compares the winners of `awards` with the current `roster`.
+    pub fn find(manifest: &'a Manifest, awards: &[LaneAward], roster: &[RosterEntry]) -> Self {
         let entries: HashMap<_, _> = roster
             .iter()
             .map(|entry| (&entry.carrier.id, entry))
@@ -70,10 +61,10 @@ impl<'a> RevokedAwards<'a> {
                 });
             }
         }
-        Ok(Self {
+        Self {
             winners: winners.into_values().collect(),
             lanes,
-        })
+        }
     }
 
     pub fn format_warning(&self) -> Option<String> {

@@ -77,16 +77,22 @@ fn concurrent_enrolments_are_all_kept() {
 }
 
 #[test]
-fn roster_with_added_columns_is_backed_up_before_an_edit() {
+fn roster_with_a_note_is_backed_up_before_an_edit() {
     let workspace = Workspace::new();
     workspace.enrol_carrier("A");
     let annotated = workspace
         .read_text("roster.csv")
         .replace("status", "status,phone")
-        .replace("active", "active,555");
+        .replace("active", "active,555")
+        + "Note: checked in March\n";
     workspace.write_file("roster.csv", &annotated);
     workspace.assert_output("exchange roster suspend A", 0, "roster.csv.1.bak");
     assert_eq!(workspace.read_text("roster.csv.1.bak"), annotated);
+    assert!(
+        workspace
+            .read_text("roster.csv")
+            .ends_with(",suspended,555\n")
+    );
 }
 
 #[test]

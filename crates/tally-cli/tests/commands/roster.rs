@@ -58,3 +58,35 @@ fn commands_share_one_file_and_one_lock_through_a_symbolic_link() {
     assert_eq!(report["carriers"].as_array().unwrap().len(), 12);
     assert!(!workspace.get_path("link.csv.lock").exists());
 }
+
+#[test]
+fn commands_keep_the_exchanges_own_columns() {
+    let workspace = Workspace::new();
+    let key = SigningKey::from_seed(&[1; 32]).public_key();
+    let details = "\"Müller, Jo\",0049 30 123,jo@example.com";
+    let roster = format!("Contact,Phone,E-mail,Carrier,Key\n{details},A,{key}\n");
+    workspace.write_file("roster.csv", roster);
+    workspace.enrol_carrier("B");
+    workspace.run_command("carrier init A --directory new", 0);
+    for command in ["rekey new/enrolment.toml", "suspend A", "reinstate A"] {
+        workspace.run_command(&format!("exchange roster {command}"), 0);
+    }
+    workspace.run_command("exchange roster list --output copy.xlsx", 0);
+    workspace.run_command(
+        "exchange roster list --roster copy.xlsx --output copy.csv",
+        0,
+    );
+    let text = workspace.read_text("roster.csv");
+    assert_eq!(workspace.read_text("copy.csv"), text);
+    let lines = Vec::from_iter(text.trim_start_matches('\u{feff}').lines());
+    assert_eq!(
+        lines[0],
+        "carrier_id,public_key,status,revoked_keys,Contact,Phone,E-mail"
+    );
+    assert!(
+        lines[1].ends_with(&format!(",active,{key},{details}")),
+        "{text}"
+    );
+    assert!(lines[2].ends_with(",active,,,,"), "{text}");
+    assert!(!workspace.get_path("roster.csv.2.bak").exists());
+}

@@ -213,7 +213,7 @@ fn roster_never_activates_a_suspended_carrier() {
     let read_status = |title: &str, value: &str, second_id: &str| {
         let text =
             format!("Carrier ID,Public Key,{title}\nMC-7,{first},{value}\n{second_id},{second},");
-        read_roster(text.as_bytes()).map(|entries| entries[0].status)
+        read_roster(text.as_bytes()).map(|sheet| sheet.entries[0].status)
     };
     assert_eq!(
         read_status("Carrier Status", "Suspended", "MC-8"),

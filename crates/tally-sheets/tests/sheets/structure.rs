@@ -266,7 +266,7 @@ fn first_row_is_not_joined_with_a_header_that_has_notes() -> TestResult {
             .merge_range(0, 2, 0, 3, "Contact", &Format::new())?
             .write_row(1, 0, ["MC-1", &derive_key(1), "Dispatch", "day"])
     })?;
-    assert_eq!(read_roster(&bytes)?.len(), 1);
+    assert_eq!(read_roster(&bytes)?.entries.len(), 1);
     Ok(())
 }
 
@@ -306,7 +306,7 @@ fn written_lanes_are_read_back_although_their_numbers_look_split() -> TestResult
 
 #[test]
 fn written_workbook_does_not_depend_on_the_time() -> TestResult {
-    let bytes = tally_sheets::write_roster(tally_sheets::Format::Xlsx, &[])?;
+    let bytes = tally_sheets::write_roster(tally_sheets::Format::Xlsx, &[], &[])?;
     let mut archive = zip::ZipArchive::new(std::io::Cursor::new(bytes))?;
     let properties = std::io::read_to_string(archive.by_name("docProps/core.xml")?)?;
     assert_eq!(

@@ -119,6 +119,7 @@ impl Roster {
             carrier,
             status: CarrierStatus::Active,
             revoked_keys: Vec::new(),
+            details: Vec::new(),
         };
         let (id, index) = (&entry.carrier.id, self.entries.len());
         if self.id_indices.contains_key(id) {
@@ -138,7 +139,7 @@ impl Roster {
         if tally_sheets::has_comment_marker(id) {
             return Err(format!("carrier id {id:?} starts like a comment"));
         }
-        encode_entries(Format::Csv, std::slice::from_ref(&entry))
+        encode_entries(Format::Csv, &[], std::slice::from_ref(&entry))
             .map_err(|error| format!("carrier id {id:?} cannot be enrolled: {error:#}"))?;
         let insertion = (self.similar_ids.insert(id, index))
             .and_then(|()| self.normalized_ids.insert(&normalize_numbers(id), index));

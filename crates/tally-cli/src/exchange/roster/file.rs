@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use tally_sheets::{Format, RosterEntry, read_roster, write_roster};
+use tally_sheets::{Format, RosterEntry, RosterSheet, read_roster, write_roster};
 
 use crate::files::{write_file, write_private_file};
 use crate::sheets::InputErrors;
@@ -28,10 +28,14 @@ fn resolve_links(path: &Path) -> anyhow::Result<PathBuf> {
 }
 
 /// Returns the content of a roster file, after checking that reading it gives exactly `entries`.
-pub fn encode_entries(format: Format, entries: &[RosterEntry]) -> anyhow::Result<Vec<u8>> {
-    let bytes = write_roster(format, entries)?;
+pub fn encode_entries(
+    format: Format,
+    detail_titles: &[String],
+    entries: &[RosterEntry],
+) -> anyhow::Result<Vec<u8>> {
+    let bytes = write_roster(format, detail_titles, entries)?;
     let decoded = read_roster(&bytes).context("the roster would be unreadable")?;
-    ensure!(decoded == entries, "the roster would be misread");
+    ensure!(decoded.entries == entries, "the roster would be misread");
     Ok(bytes)
 }
 
@@ -41,7 +45,7 @@ pub struct RosterFile {
     format: Format,
     /// Empty if the file does not exist yet.
     original_bytes: Vec<u8>,
-    entries: Vec<RosterEntry>,
+    sheet: RosterSheet,
     _lock: File,
 }
 
@@ -55,7 +59,7 @@ impl RosterFile {
         let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.with_context(|| format!("cannot lock {}", lock_path.display()))?;
         let mut errors = InputErrors::default();
-        let (entries, original_bytes) = match path.try_exists() {
+        let (sheet, original_bytes) = match path.try_exists() {
             Ok(false) => Default::default(),
             _ => errors.read_sheet(path, |bytes| Ok((read_roster(bytes)?, bytes.to_vec()))),
         };
@@ -64,20 +68,21 @@ impl RosterFile {
             path: path.to_owned(),
             format,
             original_bytes,
-            entries,
+            sheet,
             _lock: lock,
         })
     }
 
     pub fn entries(&self) -> &[RosterEntry] {
-        &self.entries
+        &self.sheet.entries
     }
 
-    /// Replaces the file. If it held anything besides its entries, returns the path of a copy.
+    /// Replaces the file. If it held anything besides its entries and their details, returns the path of a copy.
     pub fn save(self, entries: &[RosterEntry]) -> anyhow::Result<Option<PathBuf>> {
-        let bytes = encode_entries(self.format, entries)?;
+        let titles = &self.sheet.detail_titles;
+        let bytes = encode_entries(self.format, titles, entries)?;
         let needs_backup = !self.original_bytes.is_empty()
-            && self.original_bytes != write_roster(self.format, &self.entries)?;
+            && self.original_bytes != write_roster(self.format, titles, self.entries())?;
         let mut candidates =
             (1..).map(|index: u64| self.path.with_added_extension(format!("{index}.bak")));
         let backup = needs_backup

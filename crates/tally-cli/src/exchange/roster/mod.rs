@@ -8,7 +8,9 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use tally_protocol::{Carrier, EnrolmentRequest};
-use tally_sheets::{CarrierStatus, Format, RosterEntry, read_roster_sheet, write_roster};
+use tally_sheets::{
+    CarrierStatus, Format, RosterEntry, RosterSheet, read_roster, read_roster_sheet, write_roster,
+};
 
 use self::changes::Roster;
 use self::file::RosterFile;
@@ -25,7 +27,7 @@ const PRINTED_ID_COUNT: usize = 50;
 /// The `--roster` option.
 #[derive(clap::Args)]
 pub struct RosterArgument {
-    /// The roster: CSV or xlsx with carrier_id, public_key and optionally status.
+    /// The roster: CSV or xlsx with carrier_id, public_key and optionally status and contact columns.
     #[arg(
         long = "roster",
         env = "TALLY_ROSTER",
@@ -33,6 +35,14 @@ pub struct RosterArgument {
         default_value = "roster.csv"
     )]
     pub roster_path: PathBuf,
+}
+
+impl RosterArgument {
+    pub fn read_sheet(&self) -> Result<RosterSheet, InputErrors> {
+        let mut errors = InputErrors::default();
+        let sheet = errors.read_sheet(&self.roster_path, read_roster);
+        errors.into_result().map(|()| sheet)
+    }
 }
 
 /// Enrol, suspend, re-key and list carriers. Changes apply from the next round that is created
@@ -250,7 +260,7 @@ fn edit_roster(
     output.print_result(&value, || {
         let note = backup.map(|backup| {
             format!(
-                "Other columns and formatting were not kept; the previous file is {}.",
+                "Every column with a title was kept, but no formatting, formula or note; the previous file is {}.",
                 backup.display()
             )
         });
@@ -294,7 +304,11 @@ fn list_carriers(path: &Path, export_path: Option<&Path>, output: &Output) -> an
     print_warnings(path, &sheet.warnings, output);
     let entries = sheet.entries;
     if let Some(export_path) = export_path {
-        let bytes = write_roster(Format::from_path(export_path)?, &entries)?;
+        let bytes = write_roster(
+            Format::from_path(export_path)?,
+            &sheet.detail_titles,
+            &entries,
+        )?;
         write_file(export_path, |file| file.write_all(&bytes))?;
         let value = serde_json::json!({ "output": export_path.display().to_string(), "row_count": entries.len() });
         output.print_result(&value, || describe_totals(export_path, &entries));
