@@ -44,11 +44,14 @@ fn extension_races_the_seals() {
         extended_close.map(|time| report.get_time(Milestone::Seal) < Some(time))
     };
     let list_outcomes = |add_fault: fn(Scenario, i64) -> Scenario| {
-        let offsets_ms = (-1_000..-400).step_by(40);
+        let offsets_ms = (-1_000..=-400).step_by(40);
         Vec::from_iter(offsets_ms.map(|offset_ms| run_race(offset_ms, add_fault)))
     };
     // A node that has stored the proposal in time does not seal before the decision.
-    assert_eq!(list_outcomes(|scenario, _| scenario), [Some(false); 15]);
+    // The first split starts with the proposal, so only one side has it.
+    let outcomes = list_outcomes(|scenario, _| scenario);
+    assert!(outcomes[0].is_some());
+    assert_eq!(outcomes[1..], [Some(false); 15]);
 
     // Node 4 has not, and seals at the end of the split.
     let outcomes = list_outcomes(|scenario, offset_ms| {
