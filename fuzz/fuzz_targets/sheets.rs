@@ -5,8 +5,9 @@ use tally_fuzz::SAMPLE;
 
 libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let manifest = SAMPLE.round.manifest();
-    if let Ok(offers) = tally_sheets::read_offers(manifest, data, None) {
-        assert!(offers.len() <= manifest.lanes.len());
+    let carrier = &manifest.carriers.listed()[0];
+    if let Ok(sheet) = tally_sheets::read_offers(manifest, carrier, data, None) {
+        assert!(sheet.offers.len() <= manifest.lanes.len());
     }
     if let Ok(sheet) = tally_sheets::read_lanes(data, manifest.step_count, &Default::default()) {
         assert!(
