@@ -29,7 +29,7 @@ PHASE_MESSAGES = {
 }
 THREAD_GROUPS = {
     "Workers": ("worker",),
-    "API": ("network",),
+    "API": ("network", "authenticator"),
     "Peers": ("peers", "peer-decoder", "batch-reader"),
     "Replica": ("replica",),
 }
