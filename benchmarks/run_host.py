@@ -10,6 +10,7 @@ Both write below --output, from where time_table.py reads. docs/testnet.md has t
 """
 
 import argparse
+import filecmp
 import json
 import os
 import re
@@ -196,9 +197,16 @@ def run_generators(arguments: argparse.Namespace, work_directory: Path) -> int:
         for process in processes:
             process.kill()
     with tarfile.open(output_directory / "runs.tar.gz", "w:gz", compresslevel=2) as archive:
+        first_paths: dict[str, Path] = {}
         for path in sorted(work_directory.glob("run-*/*")):
-            if path.name not in OMITTED_OUTPUTS:
-                archive.add(path, path.relative_to(work_directory))
+            if path.name in OMITTED_OUTPUTS:
+                continue
+            # Every generator has the same round and result, and a hard link is archived once.
+            first_path = first_paths.setdefault(path.name, path)
+            if first_path != path and filecmp.cmp(first_path, path, shallow=False):
+                path.unlink()
+                path.hardlink_to(first_path)
+            archive.add(path, path.relative_to(work_directory))
     print(f"exit codes of generators {list(numbers)}: {exit_codes}")
     return int(any(exit_codes))
 

@@ -87,10 +87,12 @@ class Machine:
                     time_s = datetime.fromisoformat(line.split()[0]).timestamp() - close_time_s
                     self.phase_times.setdefault(phase, time_s)
 
-    def record_verification_time(self, accepted_count: int) -> None:
+    def record_status_times(self, accepted_count: int) -> None:
         for time_s, sample in zip(self.status.times, self.status.samples, strict=True):
             if sample["accepted_bid_count"] >= accepted_count:
-                self.phase_times.setdefault("Every bid verified", time_s)
+                self.phase_times.setdefault("Every bid decided", time_s)
+                if not sample["verification_backlog"]:
+                    self.phase_times.setdefault("Every proof checked", time_s)
 
     def get_usage(self, window: tuple[float, float]) -> dict[str, float]:
         """Returns the mean vCPUs of each activity, and the I/O rates, in `window`."""
@@ -121,7 +123,7 @@ class Machine:
 def format_cell(value: object) -> str:
     if isinstance(value, float):
         if math.isinf(value):
-            return "never"
+            return "unfinished"
         return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.{1 + (abs(value) < 10)}f}"
     return f"{value:,}" if type(value) is int else str(value)
 
@@ -187,12 +189,13 @@ def print_outcome(summary: Summary, arguments: argparse.Namespace) -> None:
 
 def print_phases(nodes: list[Machine]) -> None:
     rows: list[dict[str, object]] = []
-    for phase in ("Every bid verified", *PHASE_MESSAGES):
+    for phase in ("Every bid decided", "Every proof checked", *PHASE_MESSAGES):
         times = [node.get_phase_time(phase) for node in nodes]
         last_node = nodes[times.index(max(times))]
         quantiles = {"50%": get_quantile(times, 0.5), "90%": get_quantile(times, 0.9)}
         rows.append({"Phase": phase, **quantiles, "Last": max(times), "Which": last_node.name})
     print_table(f"Phases of the {len(nodes)} nodes without a fault, in s after the close.", rows)
+    print(f"\nThe samples end at {min(node.counters.times[-1] for node in nodes):.1f} s.")
 
 
 def print_usage(nodes: list[Machine], windows: dict[str, tuple[float, float]]) -> None:
@@ -299,7 +302,7 @@ def main() -> int:
     nodes = [Machine(directory, close_time_s) for directory in node_directories]
     nodes = [node for node in nodes if not node.has_fault]
     for node in nodes:
-        node.record_verification_time(summary["accepted_count"])
+        node.record_status_times(summary["accepted_count"])
     windows = find_windows(nodes, arguments.burst_s)
     print_outcome(summary, arguments)
     print_phases(nodes)
