@@ -10,7 +10,7 @@ Both write below --output, from where time_table.py reads. docs/testnet.md has t
 """
 
 import argparse
-import filecmp
+import hashlib
 import json
 import os
 import re
@@ -197,13 +197,13 @@ def run_generators(arguments: argparse.Namespace, work_directory: Path) -> int:
         for process in processes:
             process.kill()
     with tarfile.open(output_directory / "runs.tar.gz", "w:gz", compresslevel=2) as archive:
-        first_paths: dict[str, Path] = {}
+        first_paths: dict[bytes, Path] = {}
         for path in sorted(work_directory.glob("run-*/*")):
             if path.name in OMITTED_OUTPUTS:
                 continue
-            # Every generator has the same round and result, and a hard link is archived once.
-            first_path = first_paths.setdefault(path.name, path)
-            if first_path != path and filecmp.cmp(first_path, path, shallow=False):
+            # Many generators have the same round and result, and a hard link is archived once.
+            first_path = first_paths.setdefault(hashlib.sha256(path.read_bytes()).digest(), path)
+            if first_path != path:
                 path.unlink()
                 path.hardlink_to(first_path)
             archive.add(path, path.relative_to(work_directory))

@@ -249,13 +249,17 @@ def print_generators(generators: list[Machine], windows: dict[str, tuple[float, 
     rows: list[dict[str, object]] = []
     for machine in generators:
         idle = {name: machine.get_usage(window)["Idle"] for name, window in windows.items()}
+        seconds = range(int(windows["Burst"][0]), 0)
+        idle["Burst's worst second"] = min(
+            machine.get_usage((second, second + 1))["Idle"] for second in seconds
+        )
         rows.append({"Machine": machine.name, "vCPUs": machine.description["cpu_count"], **idle})
     print_table("Idle vCPUs of the generators' machines.", rows)
 
 
-def find_windows(nodes: list[Machine], burst_s: float) -> dict[str, tuple[float, float]]:
+def find_windows(nodes: list[Machine], burst_s: int) -> dict[str, tuple[float, float]]:
     """Returns the burst, and each later phase until 90% of the nodes have finished it."""
-    windows = {"Burst": (-burst_s, 0.0)}
+    windows = {"Burst": (float(-burst_s), 0.0)}
     start_s = 0.0
     for name, phase in (("Drain", "Set closed"), ("Result", "Result certified")):
         end_s = get_quantile((node.get_phase_time(phase) for node in nodes), 0.9)
@@ -276,7 +280,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--output", type=Path, required=True, help="for the merged run")
     parser.add_argument("--service-rate", type=float, required=True, help="a node's highest bids/s")
     parser.add_argument(
-        "--burst-s", type=float, required=True, help="the length of the closing burst"
+        "--burst-s", type=int, required=True, help="the length of the closing burst"
     )
     parser.add_argument("--grace-s", type=float, default=2.0, help="the round's grace period")
     parser.add_argument(

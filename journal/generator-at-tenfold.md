@@ -30,3 +30,21 @@ averages of 50 to 330, so only CPU time and memory mean anything. The runs alter
 ## One machine of 20, at the full rate
 
 The question for separate machines: does a machine with 8 vCPUs keep the schedule of a 20th of the round?
+It ran five generators of 100, with 20,000 pages and 400,000 bids in 170 s, against four 0.4.0 nodes with 2 vCPUs at a round trip of 55 ms.
+The two builds ran once each, side by side on their own machines. The host withheld up to 0.5 vCPUs from the old build's, and 0.04 from the new one's.
+
+| | 0.4.0 | Shared documents |
+|---|---|---|
+| vCPUs of the generators while the pages open; idle | 5.4; 0.8 | 1.8; 5.0 |
+| Generator lag p99, worst generator | 3,297 ms | **3 ms** |
+| Receipt p99 beyond the upload, worst 10 s and generator | 94 s | 1.4 s |
+| Connections a page, generator 1 | 4.8 | 2.3 |
+| Memory of the five | 12.5 GiB | 7.3 GiB |
+| From the result until every page has it | 20 to 25 s | 8 to 21 s |
+
+So 20 such machines can send the round, and encrypt it in a minute. The whole round was not run, since it does not fit on a node's disk.
+
+## What remains
+
+The last row still measures the generators. Their machine is saturated then, first by 1.4 Gbit/s of overviews, and then by the generators
+that have finished and check 8 million rows each. Use more machines for that figure.
