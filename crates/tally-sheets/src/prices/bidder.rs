@@ -61,6 +61,8 @@ struct CarrierColumn {
     kind: TitleKind,
     /// The first value that cannot be compared with the carrier's id, and its row number.
     first_name: Option<(String, u32)>,
+    /// The last value so far, if it names another carrier, and its row number.
+    other_carrier: Option<(String, u32)>,
 }
 
 impl<'a> BidderChecker<'a> {
@@ -84,8 +86,12 @@ impl<'a> BidderChecker<'a> {
             .filter(|(_, cell)| cell.as_text().is_some_and(is_own_id))
             .map(|(_, cell)| (cell.column_index, TitleKind::Id));
         let create_column = |(index, kind)| {
-            let first_name = None;
-            (index, CarrierColumn { kind, first_name })
+            let column = CarrierColumn {
+                kind,
+                first_name: None,
+                other_carrier: None,
+            };
+            (index, column)
         };
         checker.columns = titled.chain(untitled).map(create_column).collect();
         checker
@@ -158,7 +164,11 @@ impl<'a> BidderChecker<'a> {
         let get_form = |id: &str| (has_digit(id), id.contains(char::is_alphabetic));
         match kind {
             TitleKind::Id => true,
-            TitleKind::IdOrName => !has_digit(id) || (has_digit(text) && !text.contains(' ')),
+            // An id such as `MC-1` or `ALDR` does not show whether `Alder Haulage` is its name.
+            TitleKind::IdOrName if text.contains(' ') => {
+                !has_digit(id) && id.contains(|character: char| !character.is_uppercase())
+            }
+            TitleKind::IdOrName => !has_digit(id) || has_digit(text),
             TitleKind::Register => get_form(text) == get_form(id) && text.len() == id.len(),
         }
     }
@@ -170,12 +180,36 @@ impl<'a> BidderChecker<'a> {
         )
     }
 
-    /// Refuses a priced `row` if one of its `cells` names another carrier.
+    /// Records the carriers of any `row`, since a sheet may name one only in the first of its rows.
+    pub fn add_row(&mut self, row: Row) {
+        let mut columns = std::mem::take(&mut self.columns);
+        for (index, column) in &mut columns {
+            if let Some(text) = row.find_cell_at(*index).and_then(format_value) {
+                let is_other = self.is_comparable(column.kind, &text) && !self.is_own(&text);
+                column.other_carrier = is_other.then_some((text, row.number()));
+            }
+        }
+        self.columns = columns;
+    }
+
+    /// Refuses a priced `row`, which was added last, if it is of another carrier or its `cells` name one.
     pub fn check_row<'b>(
         &mut self,
         row: Row,
         cells: impl Iterator<Item = (Option<&'b Header>, &'b Cell)>,
     ) -> Result<(), SheetError> {
+        for (index, column) in &self.columns {
+            if let Some((text, number)) = &column.other_carrier
+                && *number < row.number()
+            {
+                let source = format!(
+                    "this cell is blank, and {} above it",
+                    format_cell_name(*number, *index)
+                );
+                let message = self.describe_mismatch(&source, text) + ", or enter your own id here";
+                return Err(SheetError::at_cell(row.number(), *index, message));
+            }
+        }
         for (_, cell) in cells {
             let index = cell.column_index;
             let create_error = |message| SheetError::at_cell(row.number(), index, message);

@@ -282,6 +282,7 @@ pub fn read_offers(
                 continue;
             }
         };
+        bidders.add_row(row);
         let terms = &manifest.lanes[lane.0 as usize];
         let first_number = *row_numbers.entry(lane).or_insert(row.number());
         if first_number != row.number() {

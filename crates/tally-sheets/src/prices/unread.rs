@@ -14,6 +14,7 @@ use crate::exclusion::{PRICE_EXCLUSION, has_known_subject, is_about_row};
 use crate::grid::Cell;
 use crate::header::Header;
 use crate::identifiers::split_tokens;
+use crate::money::split_currency;
 use crate::words::{has_digit, is_listed, split_words};
 use crate::{Row, SheetError, Table};
 
@@ -31,7 +32,7 @@ fn is_harmless(text: &str) -> bool {
             split_words(text).all(|word| is_neutral(word) || word.parse::<u64>().is_ok())
                 || PRICE_EXCLUSION.classify_phrase(text) == Some(true)
         }
-        false => has_digit(text) || is_no_bid(text),
+        false => has_digit(text) || is_no_bid(text) || split_currency(text).1.is_empty(),
     }
 }
 

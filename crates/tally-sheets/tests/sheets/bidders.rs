@@ -98,3 +98,28 @@ fn title_subtitle_or_worksheet_of_another_carrier_is_refused() -> TestResult {
     assert_eq!(count_offers("MC-2", &workbook), Ok(1));
     Ok(())
 }
+
+#[test]
+fn blank_cell_continues_the_carrier_above_it() {
+    let read_rows = |id| {
+        count_offers(
+            "MC-1",
+            format!("Carrier,lane,price\n{id},CHI-DAL,\n,ATL-MIA,1900"),
+        )
+    };
+    assert_error_contains(
+        read_rows("MC-2"),
+        "cell A3: this cell is blank, and A2 above it names the carrier \"MC-2\"",
+    );
+    assert_eq!(read_rows("MC-1"), Ok(1));
+}
+
+#[test]
+fn name_of_a_carrier_whose_id_is_a_code_is_accepted() {
+    assert_eq!(read_column("ALDR", "Carrier", ["Alder Haulage"; 2]), Ok(2));
+    assert_error_contains(read_column("ALDR", "Carrier", ["", "BRCH"]), "cell A3");
+    assert_error_contains(
+        read_column("alder", "Carrier", ["", "Birch Lines"]),
+        "cell A3",
+    );
+}

@@ -75,6 +75,7 @@ fn ordinary_sheet_needs_no_confirmation() -> TestResult {
         "lane;price;Include;Carrier\nCHI-DAL;1850;Y;Alder\nATL-MIA;1900;yes;Alder",
         "lane;price;Route;Valid\nCHI-DAL;1850;Zürich to Dallas;2027-03-04",
         "lane;price;Notes\nCHI-DAL;1850;-\nATL-MIA;;decided against\nDEN-SEA;decoy;too far",
+        "lane;price\n;$\nCHI-DAL;1850",
         "lane;price;Notes reference\nCHI-DAL;1850;decided against",
     ] {
         assert_eq!(list_warnings(text), [""; 0], "{text}");
