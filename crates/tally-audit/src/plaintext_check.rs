@@ -5,9 +5,9 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tally_crypto::bid::Decoder;
 use tally_crypto::threshold::{
-    Decryption, FoldedChunk, PlaintextCheck, PublicKeySet, ThresholdError,
+    Decryption, FoldedChunk, PlaintextCheck, PublicKeySet, ThresholdError, WeightedTotals,
 };
-use tally_protocol::encoding::decode;
+use tally_protocol::encoding::{decode, hash};
 use tally_protocol::{
     Digest, Format, NodeId, Record, RecordBody, Signed, VerifiedRound, hash_plaintext,
 };
@@ -36,8 +36,10 @@ pub(crate) fn verify_check(
         )));
     }
     let decoder = Decoder::new(round.layout());
+    let records = Vec::from_iter(plaintext_records.iter().map(|record| &record.statement));
+    let weight_seed = hash("tally v5 audit weights", &(set.closed_set.digest, records));
     let outputs: Vec<_> = (plaintext_records.par_iter().enumerate())
-        .map(|(index, record)| fold_chunk(round, keys, &decoder, set, index, record))
+        .map(|(index, record)| fold_chunk(round, keys, &decoder, set, weight_seed, index, record))
         .collect();
     let (digests, chunks): (Vec<_>, Vec<_>) = outputs.into_iter().collect::<Result<_, _>>()?;
 
@@ -56,7 +58,7 @@ pub(crate) fn verify_check(
             _ => return Err(report_node(record.signer, "names other plaintexts")),
         }
     }
-    let verdict = PlaintextCheck::new(keys, chunks.iter()).verify(keys, &decoder, &share_sets);
+    let verdict = PlaintextCheck::new(keys, chunks.iter()).verify(keys, &share_sets);
     let seed = verdict.map_err(|error| match error {
         ThresholdError::InvalidShares { nodes } if nodes.len() == 1 => {
             report_node(NodeId(nodes[0]), "is invalid for the re-added totals")
@@ -77,6 +79,7 @@ fn fold_chunk(
     keys: &PublicKeySet,
     decoder: &Decoder,
     set: &SummedSet,
+    weight_seed: Digest,
     index: usize,
     record: &Signed<Record>,
 ) -> Result<(Digest, FoldedChunk), Finding> {
@@ -94,7 +97,8 @@ fn fold_chunk(
     let lanes = set.closed_set.chunks[index].iter();
     let totals: Vec<_> = lanes.map(|lane| set.encode_total(*lane)).collect();
     let context = set.closed_set.get_share_context(chunk);
-    let fold = |plaintext| FoldedChunk::new(keys, decoder, &context, &totals, &plaintext);
+    let totals = WeightedTotals::new(keys, &context, &totals, &weight_seed.0);
+    let fold = |plaintext| FoldedChunk::new(decoder, &totals?, &plaintext);
     let folded = decode(bytes).ok().and_then(fold);
     Ok((
         hash_plaintext(bytes),

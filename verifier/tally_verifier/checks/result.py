@@ -2,6 +2,7 @@
 
 import itertools
 
+from ..crypto.bids import Ciphertext
 from ..crypto.decryption import ShareSet, Total, decrypt_totals, derive_seed, verify_share_set
 from ..crypto.dkg import KeySet
 from ..crypto.histogram import verify_histogram
@@ -154,7 +155,8 @@ def _verify_plaintext_check(
             context, totals = derive_chunk_context(closed_set, chunk), chunks[chunk]
             folded_chunks.append(fold_chunk(element_count, context, totals, report.plaintext))
         digests.append(hash_plaintext(report.plaintext))
-    context, total = build_check(element_count, folded_chunks)
+    context, folded = build_check(element_count, folded_chunks)
+    total = Total(0, Ciphertext(folded.ephemeral, [IDENTITY] * element_count))
     by_node: dict[int, ShareSet] = {}
     for _, node, body in select_records(records, CheckShares):
         with attribute_errors("5.7", f"check shares of node {node}"):
@@ -163,7 +165,7 @@ def _verify_plaintext_check(
             by_node[node] = verify_share_set(key_set, context, [total], node, body.shares)
     share_sets = list(by_node.values())
     with attribute_errors("5.7", "plaintext check"):
-        (elements,) = decrypt_totals([total], share_sets)
+        (elements,) = decrypt_totals([Total(0, folded)], share_sets)
         require(all(element == IDENTITY for element in elements), "a plaintext is wrong")
     with attribute_errors("5.5", "plaintext check"):
         actual_seed = derive_seed(key_set.parameters.context, share_sets)

@@ -54,12 +54,12 @@ def fold_chunk(
     return FoldedChunk(lanes, transcript.derive_bytes("digest"), folded)
 
 
-def build_check(element_count: int, chunks: list[FoldedChunk]) -> tuple[bytes, Total]:
-    """The `chunk_context` and the total F of decryption.md 5.3."""
+def build_check(element_count: int, chunks: list[FoldedChunk]) -> tuple[bytes, Ciphertext]:
+    """The `chunk_context` of decryption.md 5.3, and F."""
     transcript = Transcript("tally v3 plaintext check", *(chunk.digest for chunk in chunks))
     coefficients = transcript.derive_coefficients("chunk coefficients", len(chunks))
     folded = _fold_ciphertexts(element_count, coefficients, [each.ciphertext for each in chunks])
-    return transcript.derive_bytes("context"), Total(0, folded)
+    return transcript.derive_bytes("context"), folded
 
 
 def _parse_report(report: bytes, point_count: int) -> list[Point]:

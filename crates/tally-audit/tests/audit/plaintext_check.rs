@@ -2,7 +2,7 @@
 
 use tally_crypto::bid::{Decoder, ReportedElement, ReportedPlaintext};
 use tally_crypto::threshold::{
-    FoldedChunk, PlaintextCheck, create_decryption_shares, decrypt_totals,
+    FoldedChunk, PlaintextCheck, WeightedTotals, create_decryption_shares, decrypt_totals,
 };
 use tally_protocol::encoding::{encode, hash};
 use tally_protocol::{Format, LANES_PER_CHUNK, LaneIndex, RecordBody, hash_plaintext};
@@ -33,10 +33,9 @@ pub fn replace_shares(fixture: &mut Fixture, edit: impl Fn(usize, &mut ReportedP
             .expect("the shares are valid");
         let mut report = decoder.report_lanes(&decryption.lanes);
         edit(chunk as usize, &mut report);
-        chunks.push(
-            FoldedChunk::new(keys, &decoder, &context, totals, &report)
-                .expect("the report is valid"),
-        );
+        let totals = WeightedTotals::new(keys, &context, totals, &[0; 32]);
+        let folded = totals.and_then(|totals| FoldedChunk::new(&decoder, &totals, &report));
+        chunks.push(folded.expect("the report is valid"));
         let plaintext = encode(&report);
         digests.push(hash_plaintext(&plaintext));
         records.push(sign_record(4, RecordBody::Plaintext { chunk, plaintext }));

@@ -108,6 +108,25 @@ pub fn decrypt_totals(
     totals: &[EncodedTotal],
     shares: &[(u8, &[u8])],
 ) -> Result<Decryption, ThresholdError> {
+    let (plaintexts, seed) = unblind_totals(keys, context, totals, shares)?;
+    let element_count = keys.dimensions.element_count;
+    let mut lanes = Vec::with_capacity(totals.len());
+    for (index, total) in totals.iter().enumerate() {
+        let elements = plaintexts.slice(index * element_count..(index + 1) * element_count);
+        let lane = decoder.decode_lane(&elements, total.bid_count);
+        lanes.push(lane.map_err(|source| ThresholdError::UndecodableTotal { index, source })?);
+    }
+    Ok(Decryption { lanes, seed })
+}
+
+/// Like [`decrypt_totals`], without decoding. Returns points that start with the plaintext elements
+/// of all `totals`, and the seed.
+pub(super) fn unblind_totals(
+    keys: &PublicKeySet,
+    context: &Context,
+    totals: &[EncodedTotal],
+    shares: &[(u8, &[u8])],
+) -> Result<(PointBatch, [u8; 32]), ThresholdError> {
     let nodes: Vec<u8> = shares.iter().map(|&(node, _)| node).collect();
     keys.dimensions.check_quorum(&nodes)?;
     let chunk = Chunk::parse(keys, context, totals)?;
@@ -119,18 +138,11 @@ pub fn decrypt_totals(
     elements.append(&keys.get_backend().create_identities(1));
     let plaintexts = vartime_unblind(elements, &nodes, share_sets);
     let seed_point = -plaintexts.select([seed_index]).export_points()[0];
-
-    let mut lanes = Vec::with_capacity(totals.len());
-    for (index, total) in totals.iter().enumerate() {
-        let elements = plaintexts.slice(index * element_count..(index + 1) * element_count);
-        let lane = decoder.decode_lane(&elements, total.bid_count);
-        lanes.push(lane.map_err(|source| ThresholdError::UndecodableTotal { index, source })?);
-    }
     let seed = Transcript::new("tally v1 public seed")
         .append(&keys.context)
         .append(seed_point.compress().as_bytes())
         .derive_digest("seed");
-    Ok(Decryption { lanes, seed })
+    Ok((plaintexts, seed))
 }
 
 /// Decompresses the points at `field_range` of every total, whose lengths were checked.

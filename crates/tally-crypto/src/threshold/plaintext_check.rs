@@ -3,130 +3,191 @@
 //!
 //! Subtracting the right plaintext from a total leaves an encryption of zero. So does any linear
 //! combination of those differences, and with coefficients that are hashed from the plaintext, a
-//! wrong one leaves something else. The committee decrypts that combination like one more total.
+//! wrong one leaves something else. The committee releases shares for that combination's `R`.
+//!
+//! That gives one equation for each key. A verifier adds those up with *weights* that no reporter can
+//! predict. With secret ones, it applies them to the totals before any plaintext exists, which is
+//! nearly all of the work.
 
-use tally_kernel::{PointBatch, Points};
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use tally_kernel::PointBatch;
 
-use super::decryption::parse_totals;
-use super::fields::split_fields;
-use super::sampling::derive_coefficients;
-use super::{EncodedTotal, PublicKeySet, ThresholdError, decrypt_totals};
+use super::decryption::{parse_totals, unblind_totals};
+use super::fields::{FIELD_SIZE, split_fields};
+use super::sampling::{derive_coefficients, vartime_sum_products};
+use super::{EncodedTotal, PublicKeySet, ThresholdError};
 use crate::Context;
-use crate::bid::{Decoder, LanePlaintext, ReportedPlaintext};
+use crate::bid::{DecodeError, Decoder, LanePlaintext, ReportedPlaintext};
 use crate::transcript::Transcript;
 
-/// The reported plaintext of one chunk, folded with the chunk's totals into one ciphertext.
-#[derive(Clone, Debug)]
-pub struct FoldedChunk {
-    /// The reported lanes, which are right only if a [`PlaintextCheck`] of this chunk succeeds.
-    pub lanes: Vec<LanePlaintext>,
-    digest: [u8; 32],
-    ciphertext: PointBatch,
+/// The totals of one chunk, each with its elements reduced to their weighted sum.
+#[derive(Clone)]
+pub struct WeightedTotals {
+    /// The part of the chunk's transcript that precedes the plaintext.
+    transcript: Transcript,
+    bid_counts: Vec<u32>,
+    weights: Vec<u128>,
+    /// `R_l` of each lane.
+    bases: PointBatch,
+    /// `Σ_j weights[j]·C_{l,j}` of each lane.
+    sums: PointBatch,
 }
 
-impl FoldedChunk {
-    /// Returns `None` if `report` or `totals` are malformed. `context` is that of the chunk's shares.
+impl WeightedTotals {
+    /// Returns `None` if `totals` are malformed. `context` is that of the chunk's shares.
+    ///
+    /// `weight_seed` must be the same for all chunks of a check, and unknown to whoever chooses a
+    /// plaintext: either secret, or a hash of the closed set and of all plaintexts.
     pub fn new(
         keys: &PublicKeySet,
-        decoder: &Decoder,
         context: &Context,
         totals: &[EncodedTotal],
-        report: &ReportedPlaintext,
+        weight_seed: &[u8; 32],
     ) -> Option<Self> {
-        let (backend, element_count) = (keys.get_backend(), keys.dimensions.element_count);
-        let bid_counts: Vec<_> = totals.iter().map(|total| total.bid_count).collect();
-        let (lanes, plaintexts) = decoder.parse_report(report, &bid_counts)?;
+        let element_count = keys.dimensions.element_count;
         let mut transcript = Transcript::new("tally v3 reported plaintext");
         transcript.append(context);
         for total in totals {
             split_fields(&total.ciphertext, 1 + element_count).ok()?;
             transcript.append(&total.ciphertext);
         }
-        transcript.append(&borsh::to_vec(report).ok()?);
-        let coefficients = derive_coefficients(&mut transcript, "lane coefficients", totals.len());
-
-        let mut elements = parse_totals(keys, totals, 1..1 + element_count).ok()?;
-        (elements.len() == plaintexts.len()).then(|| elements.subtract_each(&plaintexts))?;
-        let mut points = parse_totals(keys, totals, 0..1).ok()?;
-        points.append(&elements);
-        let select_difference = |lane: usize| {
-            let start = totals.len() + lane * element_count;
-            points.select([lane].into_iter().chain(start..start + element_count))
+        let mut seed_transcript = Transcript::new("tally v5 check weights");
+        seed_transcript.append(weight_seed);
+        let weights = derive_coefficients(&mut seed_transcript, "weights", element_count);
+        let parse_column = |(index, &weight): (usize, &u128)| {
+            let points = parse_totals(keys, totals, 1 + index..2 + index);
+            Some((weight.into(), points.ok()?))
         };
-        let differences = (0..totals.len()).map(select_difference);
+        let columns: Option<Vec<_>> = weights.iter().enumerate().map(parse_column).collect();
         Some(Self {
-            lanes,
-            digest: transcript.derive_digest("digest"),
-            ciphertext: fold_ciphertexts(
-                backend.create_identities(1 + element_count),
-                coefficients,
-                differences,
-            ),
+            transcript,
+            bid_counts: totals.iter().map(|total| total.bid_count).collect(),
+            bases: parse_totals(keys, totals, 0..1).ok()?,
+            sums: keys.get_backend().combine_columns(&columns?),
+            weights,
         })
     }
 }
 
-/// Returns `zero + Σ coefficients[i]·ciphertexts[i]`. `zero` gives the length of an empty sum.
-fn fold_ciphertexts<'a>(
-    zero: PointBatch,
-    coefficients: Vec<u128>,
-    ciphertexts: impl Iterator<Item = Points<'a>>,
-) -> PointBatch {
-    let backend = zero.get_backend();
-    let coefficients = coefficients.into_iter().map(Into::into);
-    let columns = coefficients.zip(ciphertexts).chain([(0.into(), zero)]);
-    backend.combine_columns(&columns.collect::<Vec<_>>())
+/// The reported plaintext of one chunk, folded with the chunk's totals into two points.
+#[derive(Clone)]
+pub struct FoldedChunk {
+    /// The reported lanes, which are right only if a [`PlaintextCheck`] of this chunk succeeds.
+    pub lanes: Vec<LanePlaintext>,
+    digest: [u8; 32],
+    weights: Vec<u128>,
+    /// `Σ_l α_l·R_l`
+    base: RistrettoPoint,
+    /// `Σ_l α_l·Σ_j weights[j]·(C_{l,j} − M_{l,j})`
+    difference: RistrettoPoint,
 }
 
-/// A total that encrypts zero if the reported plaintext of every chunk is right.
-#[derive(Clone, Debug)]
+impl FoldedChunk {
+    /// Returns `None` if `report` is malformed.
+    pub fn new(
+        decoder: &Decoder,
+        totals: &WeightedTotals,
+        report: &ReportedPlaintext,
+    ) -> Option<Self> {
+        let lanes = decoder.parse_report(report, &totals.bid_counts)?;
+        let mut transcript = totals.transcript.clone();
+        transcript.append(&borsh::to_vec(report).ok()?);
+        let coefficients = derive_coefficients(&mut transcript, "lane coefficients", lanes.len());
+        let fold = |points: &PointBatch| {
+            vartime_sum_products(coefficients.iter().copied(), points.as_slice())
+        };
+
+        let weights = Vec::from_iter(totals.weights.iter().copied().map(Scalar::from));
+        let (mut difference, mut solved_sum) = (fold(&totals.sums), Scalar::ZERO);
+        for (lane, &coefficient) in lanes.iter().zip(&coefficients) {
+            let coefficient = Scalar::from(coefficient);
+            match lane.get_hard_elements() {
+                Some(points) => {
+                    difference -=
+                        coefficient * vartime_sum_products(totals.weights.iter().copied(), points)
+                }
+                None => solved_sum += coefficient * lane.weigh_solved_elements(&weights),
+            }
+        }
+        Some(Self {
+            digest: transcript.derive_digest("digest"),
+            weights: totals.weights.clone(),
+            base: fold(&totals.bases),
+            difference: difference - RistrettoPoint::mul_base(&solved_sum),
+            lanes,
+        })
+    }
+}
+
+/// A total whose decryption shows whether the reported plaintext of every chunk is right.
+#[derive(Clone)]
 pub struct PlaintextCheck {
     /// The context of its share sets.
     pub context: Context,
     /// Its chunk. Each of its shares is a public linear combination of the lanes' shares.
     pub totals: [EncodedTotal; 1],
+    weights: Vec<u128>,
+    difference: RistrettoPoint,
 }
 
 impl PlaintextCheck {
     /// Folds all `chunks` of a round, in order. The new coefficients keep the errors of several chunks
     /// from cancelling, which a generalized birthday search could otherwise arrange.
+    ///
+    /// # Panics
+    ///
+    /// If there is no chunk, or the chunks have different weight seeds.
     pub fn new<'a>(keys: &PublicKeySet, chunks: impl Iterator<Item = &'a FoldedChunk>) -> Self {
+        let chunks = Vec::from_iter(chunks);
+        let weights = chunks[0].weights.clone();
         let mut transcript = Transcript::new("tally v3 plaintext check");
-        let mut ciphertexts = Vec::new();
-        for chunk in chunks {
+        for chunk in &chunks {
+            assert!(
+                chunk.weights == weights,
+                "the chunks have different weight seeds"
+            );
             transcript.append(&chunk.digest);
-            ciphertexts.push(chunk.ciphertext.as_slice());
         }
-        let coefficients =
-            derive_coefficients(&mut transcript, "chunk coefficients", ciphertexts.len());
-        let zero = (keys.get_backend()).create_identities(1 + keys.dimensions.element_count);
-        let sum = fold_ciphertexts(zero, coefficients, ciphertexts.into_iter());
+        let coefficients = derive_coefficients(&mut transcript, "chunk coefficients", chunks.len());
+        let fold = |get_point: fn(&FoldedChunk) -> RistrettoPoint| {
+            let points = Vec::from_iter(chunks.iter().copied().map(get_point));
+            vartime_sum_products(
+                coefficients.iter().copied(),
+                keys.get_backend().import_points(&points),
+            )
+        };
+        // Every element is the identity, whose encoding is zeros.
+        let mut ciphertext = fold(|chunk| chunk.base).compress().as_bytes().to_vec();
+        ciphertext.resize((1 + weights.len()) * FIELD_SIZE, 0);
         Self {
             context: transcript.derive_digest("context"),
             totals: [EncodedTotal {
-                ciphertext: sum.compress().into_flattened(),
+                ciphertext,
                 bid_count: 0,
             }],
+            difference: fold(|chunk| chunk.difference),
+            weights,
         }
     }
 
-    /// Returns the round's public seed if `shares`, which are `threshold` share sets, decrypt the
-    /// total to zero.
+    /// Returns the round's public seed if `shares`, which are `threshold` share sets, show that the
+    /// plaintexts are right.
     ///
     /// # Errors
     ///
     /// [`ThresholdError::UndecodableTotal`] if a reported plaintext is wrong, and otherwise those of
-    /// [`decrypt_totals`].
+    /// [`decrypt_totals`](super::decrypt_totals).
     pub fn verify(
         &self,
         keys: &PublicKeySet,
-        decoder: &Decoder,
         shares: &[(u8, &[u8])],
     ) -> Result<[u8; 32], ThresholdError> {
-        let decryption = decrypt_totals(keys, decoder, &self.context, &self.totals, shares)?;
-        // Only zero decodes to a histogram of no bids.
-        let histograms = decryption.get_histograms();
-        histograms.map_err(|source| ThresholdError::UndecodableTotal { index: 0, source })?;
-        Ok(decryption.seed)
+        let (elements, seed) = unblind_totals(keys, &self.context, &self.totals, shares)?;
+        let elements = elements.slice(0..self.weights.len());
+        let sum = vartime_sum_products(self.weights.iter().copied(), elements);
+        let source = DecodeError::NoSolution(0);
+        (sum == -self.difference)
+            .then_some(seed)
+            .ok_or(ThresholdError::UndecodableTotal { index: 0, source })
     }
 }

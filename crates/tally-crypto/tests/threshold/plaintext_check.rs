@@ -17,7 +17,8 @@ fn decrypt_round(candidate_limit: u64) -> (Round, Decryption) {
 
 fn fold_chunk(round: &Round, report: &ReportedPlaintext) -> Option<FoldedChunk> {
     let keys = &round.committee.keys;
-    FoldedChunk::new(keys, &round.decoder, &CONTEXT, &round.totals, report)
+    let totals = WeightedTotals::new(keys, &CONTEXT, &round.totals, &[5; 32])?;
+    FoldedChunk::new(&round.decoder, &totals, report)
 }
 
 /// Checks one chunk for each of `reports`, all with the totals of `round`.
@@ -30,7 +31,7 @@ fn run_check(round: &Round, reports: &[&ReportedPlaintext]) -> Result<[u8; 32], 
         let bytes = create_decryption_shares(keys, share, &check.context, &check.totals, rng);
         (node, bytes)
     });
-    check.verify(keys, &round.decoder, &borrow_messages(&shares))
+    check.verify(keys, &borrow_messages(&shares))
 }
 
 #[test]
@@ -81,7 +82,7 @@ fn any_wrong_element_fails_the_check() {
 }
 
 #[test]
-fn opposite_errors_of_two_lanes_or_two_chunks_do_not_cancel() {
+fn opposite_errors_of_two_keys_lanes_or_chunks_do_not_cancel() {
     let (round, decryption) = decrypt_round(u64::MAX);
     let add_errors = |errors: &[(u16, i64)]| {
         let mut report = round.decoder.report_lanes(&decryption.lanes);
@@ -95,6 +96,12 @@ fn opposite_errors_of_two_lanes_or_two_chunks_do_not_cancel() {
         report
     };
     assert!(run_check(&round, &[&add_errors(&[])]).is_ok());
+    let second_index = round.decoder.report_lanes(&decryption.lanes).0[1].0;
+    assert!(
+        second_index < 4,
+        "the first lane must have two elements with bids"
+    );
+    assert!(run_check(&round, &[&add_errors(&[(0, 1), (second_index, -1)])]).is_err());
     assert!(run_check(&round, &[&add_errors(&[(0, 1), (4, -1)])]).is_err());
     assert!(run_check(&round, &[&add_errors(&[(0, 1)]), &add_errors(&[(0, -1)])]).is_err());
 }
@@ -138,4 +145,20 @@ fn report_is_implausible_if_it_calls_every_easy_element_hard() {
     let inflated = hard_round.decoder.report_lanes(&decryption.lanes);
     assert_eq!(run_check(&round, &[&inflated]), Ok(decryption.seed));
     assert!(!is_plausible(&round, &inflated));
+}
+
+#[test]
+fn shares_do_not_depend_on_the_weights() {
+    let (round, decryption) = decrypt_round(0);
+    let (keys, report) = (
+        &round.committee.keys,
+        round.decoder.report_lanes(&decryption.lanes),
+    );
+    let [first, second] = [1, 2].map(|seed| {
+        let totals = WeightedTotals::new(keys, &CONTEXT, &round.totals, &[seed; 32]).unwrap();
+        let chunk = FoldedChunk::new(&round.decoder, &totals, &report).unwrap();
+        let check = PlaintextCheck::new(keys, [&chunk].into_iter());
+        (check.context, check.totals)
+    });
+    assert_eq!(first, second);
 }

@@ -9,16 +9,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_crypto::bid::LanePlaintext;
+use tally_crypto::bid::{Decoder, LanePlaintext};
 use tally_crypto::threshold::{
-    EncodedTotal, FoldedChunk, KeyShare, PlaintextCheck, create_decryption_shares,
+    FoldedChunk, KeyShare, PlaintextCheck, WeightedTotals, create_decryption_shares,
 };
 use tally_protocol::encoding::{decode, hash};
 use tally_protocol::{Digest, NodeId, NodeSet, RecordBody};
 
 use super::combination::{Failure, ShareSource, combine_sets, read_record};
 use super::plaintexts::Plaintexts;
-use super::{DecryptionOutput, PartialDecryption, RoundKeys};
+use super::preparation::Preparation;
+use super::{DecryptionOutput, RoundKeys};
 use crate::BatchId;
 use crate::context::Context;
 
@@ -62,7 +63,7 @@ struct Check {
 /// What the jobs of a check read.
 pub(super) struct CheckInputs<'a> {
     pub keys: &'a RoundKeys,
-    pub partial: &'a PartialDecryption,
+    pub preparation: &'a Preparation,
     pub plaintexts: &'a Plaintexts,
 }
 
@@ -152,11 +153,12 @@ impl Checks {
             return folded.clone();
         }
         let (signer, id) = inputs.plaintexts.find_record(index, digest)?;
-        let (keys, totals) = (inputs.keys.clone(), inputs.partial.get_totals(index)?);
+        let totals = (inputs.preparation).get_weighted_totals(&inputs.keys.set, index)?;
+        let decoder = inputs.keys.decoder.clone();
         self.folded_chunks.insert((index, digest), None);
         context.run_job("fold_plaintext", move |source, _| {
             let outcome = read_record(source, id).and_then(|record| {
-                let folded = fold_record(&keys, &totals, &record.statement.body);
+                let folded = fold_record(&decoder, &totals, &record.statement.body);
                 folded.ok_or(Failure::Invalid(vec![(signer, Some(id))]))
             });
             DecryptionOutput::Check(CheckOutput::Folded((index, digest), outcome))
@@ -230,9 +232,7 @@ impl Checks {
                 continue;
             };
             self.checks.entry(key).or_default().is_running = true;
-            let RoundKeys {
-                key_set, decoder, ..
-            } = inputs.keys.clone();
+            let key_set = inputs.keys.key_set.clone();
             context.run_job("verify_check", move |source, _| {
                 let check = PlaintextCheck::new(&key_set, chunks.iter().map(Arc::as_ref));
                 let sources = Vec::from_iter(
@@ -240,9 +240,7 @@ impl Checks {
                         .iter()
                         .map(|(node, id)| (*node, ShareSource::Record(*id))),
                 );
-                let seed = combine_sets(&sources, source, |sets| {
-                    check.verify(&key_set, &decoder, sets)
-                });
+                let seed = combine_sets(&sources, source, |sets| check.verify(&key_set, sets));
                 let records = reports.iter().chain(&quorum).map(|(_, id)| *id).collect();
                 let verdict = seed.map(|seed| PassedCheck {
                     chunks,
@@ -257,15 +255,13 @@ impl Checks {
 
 /// Returns `None` unless `body` has a well-formed and plausible plaintext for `totals`.
 fn fold_record(
-    keys: &RoundKeys,
-    totals: &[EncodedTotal],
+    decoder: &Decoder,
+    totals: &WeightedTotals,
     body: &RecordBody,
 ) -> Option<Arc<FoldedChunk>> {
-    let RecordBody::Plaintext { chunk, plaintext } = body else {
+    let RecordBody::Plaintext { plaintext, .. } = body else {
         return None;
     };
-    let (report, context) = (decode(plaintext).ok()?, keys.set.get_share_context(*chunk));
-    let folded = FoldedChunk::new(&keys.key_set, &keys.decoder, &context, totals, &report)?;
-    let is_plausible = |lane| keys.decoder.is_plausible(lane);
-    (folded.lanes.iter().all(is_plausible)).then(|| Arc::new(folded))
+    let folded = FoldedChunk::new(decoder, totals, &decode(plaintext).ok()?)?;
+    (folded.lanes.iter().all(|lane| decoder.is_plausible(lane))).then(|| Arc::new(folded))
 }

@@ -6,6 +6,7 @@
 //! | Module | Step |
 //! |---|---|
 //! | `partial` | Sums the lanes, and creates this node's share sets |
+//! | `preparation` | Does the work of later steps that needs only the totals |
 //! | `exchange`, `schedule` | Gets each chunk's sets to one combiner, or to a backup |
 //! | `combination` | Decrypts a chunk from a quorum's sets |
 //! | `plaintexts`, `check` | Takes the other chunks from their combiners, and proves them all at once |
@@ -19,6 +20,7 @@ mod combination;
 mod exchange;
 mod partial;
 mod plaintexts;
+mod preparation;
 mod schedule;
 mod search;
 
@@ -26,7 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_crypto::bid::{Decoder, LanePlaintext};
+use tally_crypto::bid::{DecodeError, Decoder, LanePlaintext};
 use tally_crypto::threshold::{KeyShare, PublicKeySet, get_share_set_size};
 use tally_protocol::{
     ClosedSet, Digest, Format, LANES_PER_CHUNK, LaneResult, MAX_CHUNKS, NodeId, NodeSet,
@@ -38,6 +40,7 @@ use self::combination::{Combination, Combined, Failure};
 use self::exchange::ShareExchange;
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
 use self::plaintexts::Plaintexts;
+use self::preparation::{Preparation, PreparationOutput};
 use self::schedule::{Schedule, get_combiner_timeout, get_primary_combiner};
 use self::search::SharedSearch;
 use crate::context::Context;
@@ -58,6 +61,8 @@ pub(crate) enum DecryptionOutput {
     /// The outcome for the chunk at this index.
     Chunk(usize, Result<Combined, Failure>),
     Check(CheckOutput),
+    Preparation(PreparationOutput),
+    Cleared(Result<(ResultSummary, Vec<LaneResult>), DecodeError>),
 }
 
 /// What a job needs to decrypt totals.
@@ -76,6 +81,8 @@ pub(crate) struct Decryption {
     combination: Combination,
     plaintexts: Plaintexts,
     checks: Checks,
+    preparation: Preparation,
+    decoder: Option<Arc<Decoder>>,
     keys: Option<RoundKeys>,
     /// The chunks whose share sets this node has requested.
     requested_chunks: BTreeSet<usize>,
@@ -215,6 +222,14 @@ impl Decryption {
                 })
             }
             DecryptionOutput::Check(output) => self.checks.handle_output(context, output),
+            DecryptionOutput::Preparation(output) => {
+                self.preparation.handle_output(output);
+                Ok(())
+            }
+            DecryptionOutput::Cleared(outcome) => {
+                self.own_result = outcome.inspect_err(|error| report_undecodable(error)).ok();
+                Ok(())
+            }
         };
         match outcome {
             Ok(()) => self.progress_time = context.now.monotonic,
@@ -247,22 +262,50 @@ impl Decryption {
         combiners: NodeSet,
         share: Option<Arc<KeyShare>>,
     ) {
-        let Some(set) = self.partial.closed_set() else {
+        let Some(set) = self.partial.draft_set().cloned() else {
             return;
         };
-        let create_keys = || {
-            let decoder = Decoder::with_backend(round.layout(), keys.key_set.get_backend())
-                .with_candidate_limit(context.limits().search.max_local_candidates);
-            RoundKeys {
-                key_set: keys.key_set.clone(),
-                decoder: Arc::new(decoder),
-                set: set.clone(),
-            }
+        let create_decoder = || {
+            let decoder = Decoder::with_backend(round.layout(), keys.key_set.get_backend());
+            Arc::new(decoder.with_candidate_limit(context.limits().search.max_local_candidates))
         };
-        let keys = self.keys.get_or_insert_with(create_keys).clone();
-        let chunk_count = keys.set.chunks.len();
-        let is_divided = keys.set.format >= Format::V5
-            && chunk_count >= context.limits().search.min_divided_chunk_count;
+        let keys = RoundKeys {
+            key_set: keys.key_set.clone(),
+            decoder: self.decoder.get_or_insert_with(create_decoder).clone(),
+            set,
+        };
+        if self.partial.closed_set().is_some() {
+            self.keys = Some(keys.clone());
+            self.decrypt_closed_set(context, log, &keys, combiners, share);
+        }
+        if is_divided(context, &keys.set) && self.seed.is_none() {
+            let idle_count = context
+                .worker_count()
+                .saturating_sub(self.count_running_jobs());
+            (self.preparation).start_jobs(
+                context,
+                &keys.key_set,
+                &keys.decoder,
+                &self.partial,
+                idle_count,
+            );
+        }
+    }
+
+    /// Counts the long jobs. This node's own shares, which every peer may be waiting for, come first.
+    fn count_running_jobs(&self) -> usize {
+        self.combination.running_job_count + self.partial.running_job_count
+    }
+
+    fn decrypt_closed_set(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        keys: &RoundKeys,
+        combiners: NodeSet,
+        share: Option<Arc<KeyShare>>,
+    ) {
+        let (chunk_count, is_divided) = (keys.set.chunks.len(), is_divided(context, &keys.set));
         if self.endorsements.certificate().is_some() {
             self.certificate_time.get_or_insert(context.now.monotonic);
         }
@@ -284,7 +327,7 @@ impl Decryption {
         let has_proof = self.seed.is_some() || self.checks.passed.is_some();
         let mut indices = Vec::new();
         if is_divided && !has_proof {
-            indices = self.advance_check(context, &keys, &schedule, share);
+            indices = self.advance_check(context, keys, &schedule, share);
         }
         // Between the check and the result, the workers are left to the search.
         if self.exchange.is_replicating() && !has_proof || self.certificate_time.is_some() {
@@ -294,13 +337,11 @@ impl Decryption {
             indices.extend((0..chunk_count).map(|offset| (first + offset) % chunk_count));
         }
         for index in indices {
-            // This node's own shares, which every peer may be waiting for, come first.
-            let job_count = self.combination.running_job_count + self.partial.running_job_count;
-            if job_count >= context.worker_count() {
+            if self.count_running_jobs() >= context.worker_count() {
                 break;
             }
             if let Some(totals) = self.partial.get_totals(index) {
-                (self.combination).start_job(context, &keys, self.faulty_nodes, index, totals);
+                (self.combination).start_job(context, keys, self.faulty_nodes, index, totals);
             }
         }
     }
@@ -370,7 +411,7 @@ impl Decryption {
         let choices = Vec::from_iter((0..chunk_count).map(choose));
         let inputs = CheckInputs {
             keys,
-            partial: &self.partial,
+            preparation: &self.preparation,
             plaintexts: &self.plaintexts,
         };
         self.checks.verify_checks(context, &inputs);
@@ -425,7 +466,7 @@ impl Decryption {
     pub fn produce_result(
         &mut self,
         context: &mut Context,
-        round: &VerifiedRound,
+        round: &Arc<VerifiedRound>,
         events: &RoundEvents,
         may_endorse: bool,
     ) {
@@ -467,7 +508,7 @@ impl Decryption {
     fn compute_result(
         &mut self,
         context: &mut Context,
-        round: &VerifiedRound,
+        round: &Arc<VerifiedRound>,
         events: &RoundEvents,
     ) {
         let Some(RoundKeys { decoder, set, .. }) = &self.keys else {
@@ -479,9 +520,16 @@ impl Decryption {
             self.search.start(decoder, lanes);
             self.seed = Some(Digest(seed));
         }
-        if let (Some(seed), Some(histograms)) = (self.seed, self.search.poll_histograms(context)) {
-            let lanes = set.clear_lanes(round.manifest(), histograms);
-            self.own_result = Some((set.summarize(context.round, &lanes, seed, events), lanes));
+        if let (Some(seed), Some(lanes)) = (self.seed, self.search.poll_lanes(context)) {
+            let (round, set, events) = (round.clone(), set.clone(), events.clone());
+            context.run_job("clear_lanes", move |_, _| {
+                let histograms: Result<Vec<_>, _> =
+                    lanes.iter().map(LanePlaintext::get_histogram).collect();
+                DecryptionOutput::Cleared(histograms.map(|histograms| {
+                    let lanes = set.clear_lanes(round.manifest(), histograms);
+                    (set.summarize(round.id(), &lanes, seed, &events), lanes)
+                }))
+            });
         }
     }
 
@@ -500,6 +548,11 @@ impl Decryption {
             seed,
         ))
     }
+}
+
+/// Returns whether combiners and a plaintext check decrypt `set`.
+fn is_divided(context: &Context, set: &ClosedSet) -> bool {
+    set.format >= Format::V5 && set.chunks.len() >= context.limits().search.min_divided_chunk_count
 }
 
 /// Valid shares of a sum of valid bids always decode. Otherwise, publishing nothing is safe.

@@ -87,11 +87,19 @@ impl PartialDecryption {
             .map(|draft| &draft.set)
     }
 
+    /// The set of the bids accepted so far, once it is drafted. It may still change.
+    pub fn draft_set(&self) -> Option<&Arc<ClosedSet>> {
+        self.draft.as_ref().map(|draft| &draft.set)
+    }
+
+    /// Returns the totals of a chunk of [`Self::draft_set`], once they are summed.
+    pub fn get_draft_totals(&self, chunk: usize) -> Option<Arc<[EncodedTotal]>> {
+        self.draft.as_ref()?.chunks[chunk].totals.clone()
+    }
+
     /// Returns the totals of a chunk of the closed set, once they are summed.
     pub fn get_totals(&self, chunk: usize) -> Option<Arc<[EncodedTotal]>> {
-        self.draft.as_ref().filter(|_| self.is_closed)?.chunks[chunk]
-            .totals
-            .clone()
+        self.get_draft_totals(chunk).filter(|_| self.is_closed)
     }
 
     /// Returns the share sets that may now leave, each with the index of its chunk.

@@ -40,16 +40,13 @@ impl SharedSearch {
         tracing::info!(hard_element_count, "every total is decrypted");
     }
 
-    /// Keeps the workers busy. Returns the histograms once, when the last element is solved.
-    pub fn poll_histograms(&mut self, context: &mut Context) -> Option<Vec<Vec<u32>>> {
+    /// Keeps the workers busy. Returns the lanes once, when the last element is solved.
+    pub fn poll_lanes(&mut self, context: &mut Context) -> Option<Vec<LanePlaintext>> {
         let state = self.state.as_ref().filter(|_| !self.is_finished)?;
         if state.count_unsolved() == 0 {
             (self.is_finished, self.idle_walks) = (true, Vec::new());
             tracing::info!("every total is decoded");
-            return state
-                .get_histograms()
-                .inspect_err(|error| super::report_undecodable(error))
-                .ok();
+            return Some(state.lanes().to_vec());
         }
         let next_warning_time = context.now.monotonic + WARNING_INTERVAL;
         if *self.warning_time.get_or_insert(next_warning_time) <= context.now.monotonic {

@@ -1,7 +1,7 @@
 //! A lane's plaintext, of which some elements may still be unknown.
 
 use curve25519_dalek::Scalar;
-use tally_kernel::PointBatch;
+use tally_kernel::{PointBatch, Points};
 
 use super::{DecodeError, Decoder};
 use crate::bid::BidLayout;
@@ -53,6 +53,19 @@ impl LanePlaintext {
             }
         }
         self.get_histogram()
+    }
+
+    /// Returns every `μ_j·G` if one of the elements is hard.
+    pub(crate) fn get_hard_elements(&self) -> Option<Points<'_>> {
+        (self.plaintexts.contains(&None)).then(|| self.elements.as_slice())
+    }
+
+    /// Returns `Σ weights[j]·μ_j` over the solved elements.
+    pub(crate) fn weigh_solved_elements(&self, weights: &[Scalar]) -> Scalar {
+        let weigh = |(value, weight): (&Option<u64>, _)| {
+            Some(Scalar::from(value.filter(|value| *value != 0)?) * weight)
+        };
+        self.plaintexts.iter().zip(weights).filter_map(weigh).sum()
     }
 
     /// Returns the plaintext of element `index` if its lowest digits are `counts`. Further digits are

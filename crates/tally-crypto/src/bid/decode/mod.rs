@@ -169,6 +169,13 @@ impl Decoder {
         }
     }
 
+    /// Builds the table that a round of `bid_count` bids is expected to need, so that the first lanes
+    /// do not wait for it. With skewed lanes, a round takes a few giant steps for each bid.
+    pub fn prepare_table(&self, bid_count: u64) {
+        (self.giant_step_count).fetch_max(bid_count.saturating_mul(4), Ordering::Relaxed);
+        self.get_table();
+    }
+
     /// Returns the largest table that the giant steps so far justify.
     fn get_table(&self) -> &BabyTable {
         let step_count = self.giant_step_count.load(Ordering::Relaxed);

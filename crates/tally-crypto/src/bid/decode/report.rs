@@ -57,54 +57,54 @@ impl Decoder {
         solved_count.saturating_add(hard_count * self.max_bid_count) <= lane.bid_count.into()
     }
 
-    /// Returns the lanes of `report`, which have `bid_counts`, and every `μ·G` of them. Returns `None`
-    /// if an index is out of order or out of range, or a point is invalid.
+    /// Returns the lanes of `report`, which have `bid_counts`, or `None` if an index is out of order or
+    /// out of range, or a point is invalid.
     pub(crate) fn parse_report(
         &self,
         report: &ReportedPlaintext,
         bid_counts: &[u32],
-    ) -> Option<(Vec<LanePlaintext>, PointBatch)> {
-        let element_count = self.layout.element_count();
-        let mut plaintexts = vec![Some(0); bid_counts.len() * element_count];
-        // The row of each element in a table of the identity, the solved elements and the hard ones.
-        let mut rows = vec![0; plaintexts.len()];
-        let (mut values, mut hard_indices, mut encodings) = (vec![0], Vec::new(), Vec::new());
-        let mut free_indices = 0..plaintexts.len();
+    ) -> Option<Vec<LanePlaintext>> {
+        let (element_count, backend) = (
+            self.layout.element_count(),
+            self.base_multiples.get_backend(),
+        );
+        let mut lanes = vec![(vec![Some(0); element_count], Vec::new()); bid_counts.len()];
+        let mut next_index = 0;
         for &(index, element) in &report.0 {
-            let index = Some(index.into()).filter(|index| free_indices.contains(index))?;
-            free_indices.start = index + 1;
-            match element {
-                ReportedElement::Solved(value) => {
-                    (plaintexts[index], rows[index]) = (Some(value), values.len());
-                    values.push(value);
-                }
+            let index = Some(usize::from(index)).filter(|index| *index >= next_index)?;
+            next_index = index + 1;
+            let (plaintexts, hard_encodings) = lanes.get_mut(index / element_count)?;
+            plaintexts[index % element_count] = match element {
+                ReportedElement::Solved(value) => Some(value),
                 ReportedElement::Hard(encoding) => {
-                    plaintexts[index] = None;
-                    hard_indices.push(index);
-                    encodings.push(encoding);
+                    hard_encodings.push(encoding);
+                    None
                 }
+            };
+        }
+        let create_lane = |((plaintexts, hard_encodings), &bid_count): ((Vec<_>, Vec<_>), _)| {
+            let mut elements = backend.create_identities(0);
+            if !hard_encodings.is_empty() {
+                let values = plaintexts
+                    .iter()
+                    .map(|value: &Option<u64>| value.unwrap_or(0));
+                let mut table = self.base_multiples.multiply_base(values);
+                table.append(&backend.decompress(&hard_encodings).ok()?);
+                let mut rows = Vec::from_iter(0..element_count);
+                let hard_indices = (0..element_count).filter(|&index| plaintexts[index].is_none());
+                hard_indices
+                    .zip(element_count..)
+                    .for_each(|(index, row)| rows[index] = row);
+                elements = table.select(rows);
             }
-        }
-        for (index, row) in hard_indices.into_iter().zip(values.len()..) {
-            rows[index] = row;
-        }
-        let mut table = self.base_multiples.multiply_base(values);
-        table.append(&table.get_backend().decompress(&encodings).ok()?);
-        let points = table.select(rows);
-
-        let create_lane = |(lane_index, &bid_count): (usize, &u32)| {
-            let range = lane_index * element_count..(lane_index + 1) * element_count;
-            let plaintexts = plaintexts[range.clone()].to_vec();
-            let is_solved = !plaintexts.contains(&None);
-            LanePlaintext {
+            Some(LanePlaintext {
                 layout: self.layout,
                 bid_count,
                 plaintexts,
-                elements: points.select(if is_solved { 0..0 } else { range }),
-            }
+                elements,
+            })
         };
-        let lanes = bid_counts.iter().enumerate().map(create_lane).collect();
-        Some((lanes, points))
+        lanes.into_iter().zip(bid_counts).map(create_lane).collect()
     }
 }
 

@@ -103,6 +103,11 @@ impl CollisionSearch {
         self.targets.len()
     }
 
+    /// The lanes, with the elements that are solved so far.
+    pub fn lanes(&self) -> &[LanePlaintext] {
+        &self.lanes
+    }
+
     /// Returns [`LanePlaintext::get_histogram`] of every lane.
     pub fn get_histograms(&self) -> Result<Vec<Vec<u32>>, DecodeError> {
         self.lanes
