@@ -2,8 +2,9 @@
 //!
 //! The window takes several acknowledgements to open, and a saturated node is slow to give each. A
 //! pipelined request needs none, and keeps its submissions in order on a slow uplink too. It is the upload
-//! of its last submission. The others wait until it is acknowledged, or leaves the window. In the second
-//! case they ask another node, so only those that have not arrived are uploaded again.
+//! of its last submission. If it leaves the window unacknowledged, the others ask another node, so only those
+//! that have not arrived are uploaded again. On a direct connection, they otherwise make no request while the
+//! last one only waits, so a carrier costs a busy node one request at a time.
 //!
 //! On a direct connection one request takes everything, so the deadline cuts off one submission. A proxy
 //! may limit the rate of each request, or lose all of one that is cut off. Behind one there are several,
@@ -11,8 +12,8 @@
 
 use std::time::Duration;
 
-use tally_protocol::NodeId;
 use tally_protocol::api::MAX_PRECEDING_COUNT;
+use tally_protocol::{NodeId, NodeSet};
 
 use super::submission::Delivery;
 use super::transfer::Context;
@@ -44,7 +45,7 @@ const RATE_MARGIN: f64 = 1.3;
 #[derive(Debug)]
 pub(super) struct Pipeline {
     pub id: RequestId,
-    node: NodeId,
+    pub node: NodeId,
     sent_at: Duration,
     /// The index of the delivery that owns the request, and those of the others in it.
     pub last_index: usize,
@@ -61,7 +62,7 @@ impl Pipeline {
         indices: &[usize],
         request_count: usize,
     ) -> Vec<Self> {
-        if indices.is_empty() || context.state.is_closing {
+        if indices.is_empty() {
             return Vec::new();
         }
         let Some(limits) = Limits::compute(context, request_count) else {
@@ -90,6 +91,27 @@ impl Pipeline {
             Self::start_upload(context, deliveries, node, indices.copied().collect())
         };
         (0..stream_count).filter_map(start_stream).collect()
+    }
+
+    /// Uploads the deliveries with these `indices` in one request, if the window would let them all start
+    /// now and the connection is direct.
+    pub fn start_whole_upload(
+        context: &mut Context,
+        deliveries: &mut [Delivery],
+        indices: Vec<usize>,
+    ) -> Option<Self> {
+        let (last, preceding) = indices.split_last().filter(|(_, rest)| !rest.is_empty())?;
+        let sizes = (preceding.iter()).map(|index| deliveries[*index].submission().bytes().len());
+        if !context.state.uplink.has_room_after(sizes.sum()) {
+            return None;
+        }
+        let choose_node = || context.health.choose_node(context.now, NodeSet::default());
+        let node = deliveries[*last].target.or_else(choose_node)?;
+        let record = context.health.get_record(node);
+        if !(record.is_direct && record.is_suitable(context.now)) {
+            return None;
+        }
+        Self::start_upload(context, deliveries, node, indices)
     }
 
     fn start_upload(

@@ -55,6 +55,10 @@ impl AskSchedule {
         self.next_ask_at = self.next_ask_at.min(now + USUAL_DELAY);
     }
 
+    pub fn is_quiet(&self, now: Duration) -> bool {
+        now < self.quiet_until
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.proven_delay >= USUAL_DELAY
     }
@@ -122,7 +126,7 @@ impl AskSchedule {
     pub fn get_poll_wait(&self, context: &Context, node: NodeId) -> Option<Duration> {
         let reply_time = context.now + context.health.get_round_trip(node) + POLL_MARGIN;
         let wait = self.next_ask_at.checked_sub(reply_time);
-        (self.is_censorable(context) && context.now >= self.quiet_until)
+        (self.is_censorable(context) && !self.is_quiet(context.now))
             .then(|| wait.unwrap_or(USUAL_DELAY))
     }
 }

@@ -560,12 +560,38 @@ impl Delivery {
         id
     }
 
-    /// Continues after another submission's upload has carried this one. The query stands in for the
-    /// response to an upload of its own.
-    pub fn request_answers(&mut self, context: &mut Context) {
-        let upload = self.uploads.last_mut().expect("the upload was recorded");
-        upload.acknowledged_after = Some(context.get_age());
-        let (node, allowance, wait) = (upload.node, USUAL_DELAY, context.limit_wait(USUAL_DELAY));
+    /// Notes that `node` has admitted the submission, and returns whether it is the first to.
+    pub fn record_admission(&mut self, context: &Context, node: NodeId) -> bool {
+        if context.get_time_left().is_some() {
+            self.tracker.timely_receivers.insert(node);
+        }
+        let is_first = (self.uploads.iter()).all(|upload| upload.acknowledged_after.is_none());
+        if let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node) {
+            upload.acknowledged_after.get_or_insert(context.get_age());
+        }
+        is_first
+    }
+
+    /// Returns whether it still relies on `node`, which has yet to answer its upload or is polled in the
+    /// quiet period.
+    pub fn is_waiting_at(&self, context: &Context, node: NodeId) -> bool {
+        let is_quiet = self.schedule.is_quiet(context.now) && self.polled.contains(node);
+        let last_upload = self.attempts.iter().rfind(|attempt| attempt.is_upload());
+        last_upload.map_or(is_quiet, |upload| upload.node == node)
+            && self.holder.is_none_or(|holder| holder == node)
+            && !(self.target.is_some() || self.tracker.is_complete() || context.state.is_closing)
+    }
+
+    /// Continues after another submission's upload has carried this one to `node`, which acknowledged
+    /// that `elapsed` ago. The query stands in for the response to an upload of its own. If the node has
+    /// failed since, the delivery asks another one instead.
+    pub fn request_answers(&mut self, context: &mut Context, node: NodeId, elapsed: Duration) {
+        if !elapsed.is_zero() && !context.health.get_record(node).is_suitable(context.now) {
+            self.tried.insert(node);
+            return;
+        }
+        let allowance = USUAL_DELAY;
+        let wait = context.limit_wait(USUAL_DELAY).saturating_sub(elapsed);
         let ids = self.tracker.get_unknown_ids();
         self.start_query(
             context,
@@ -654,23 +680,9 @@ impl Delivery {
         }
         let time_left = context.get_time_left();
         (context.state.uplink).handle_acknowledgement(context.now, context.health, id, time_left);
-        if time_left.is_some() {
-            self.tracker.timely_receivers.insert(attempt.node);
-        }
-        let is_first = self
-            .uploads
-            .iter()
-            .all(|upload| upload.acknowledged_after.is_none());
-        if let Some(upload) = self
-            .uploads
-            .iter_mut()
-            .rfind(|upload| upload.node == attempt.node)
-        {
-            upload.acknowledged_after.get_or_insert(context.get_age());
-        }
         let node = attempt.node;
         self.cancel_silence_queries(context, node);
-        is_first
+        self.record_admission(context, node)
     }
 
     /// Cancels the queries that the silence of `node` has caused, since it was only busy.

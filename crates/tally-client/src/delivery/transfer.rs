@@ -140,6 +140,8 @@ pub struct Transfer {
     active: Vec<usize>,
     /// The pipelined requests in flight. Their preceding deliveries are neither queued nor active.
     pipelines: Vec<Pipeline>,
+    /// The acknowledged ones whose preceding deliveries still wait, each with the time of its acknowledgement.
+    admitted_pipelines: Vec<(Pipeline, Duration)>,
     /// Whether one has failed. No further one is started then.
     has_pipeline_failed: bool,
     rate_probe: RateProbe,
@@ -175,6 +177,7 @@ impl Transfer {
                 .collect(),
             active: Vec::new(),
             pipelines: Vec::new(),
+            admitted_pipelines: Vec::new(),
             has_pipeline_failed: false,
             rate_probe: RateProbe::default(),
             state: SharedState {
@@ -265,7 +268,8 @@ impl Transfer {
         Vec::from_iter(indices.filter(|index| self.deliveries[*index].is_unsent()))
     }
 
-    /// Leaves a slow entry node, checks the holders, and cancels useless pipelines.
+    /// Leaves a slow entry node, checks the holders, cancels useless pipelines, and resumes the
+    /// deliveries that an acknowledged one has carried.
     fn check_nodes(&mut self, now: Duration, health: &mut HealthTable) {
         let state = &mut self.state;
         let context = &mut Context { now, health, state };
@@ -283,6 +287,15 @@ impl Transfer {
         for pipeline in &self.pipelines {
             pipeline.cancel_if_useless(context, &mut self.deliveries);
         }
+        self.admitted_pipelines.retain(|(pipeline, admitted_at)| {
+            let is_waiting = context.health.get_record(pipeline.node).is_direct
+                && self.deliveries[pipeline.last_index].is_waiting_at(context, pipeline.node);
+            for index in pipeline.preceding_indices.iter().filter(|_| !is_waiting) {
+                self.deliveries[*index].request_answers(context, pipeline.node, now - *admitted_at);
+                self.active.push(*index);
+            }
+            is_waiting
+        });
     }
 
     fn requeue_failed_pipelines(&mut self) {
@@ -300,18 +313,21 @@ impl Transfer {
     }
 
     /// Pipelines the unsent deliveries, unless the window keeps the uplink to a proxy full. One that buffers
-    /// requests would then lose all of a request that the deadline cuts off.
-    fn start_pipelines(&mut self, now: Duration, health: &mut HealthTable) {
+    /// requests would then lose all of a request that the deadline cuts off. A long upload needs an earlier
+    /// submission by which its node `is_tested` meanwhile.
+    fn start_pipelines(&mut self, now: Duration, health: &mut HealthTable, is_tested: bool) {
         let uplink = &self.state.uplink;
         if self.has_pipeline_failed || !uplink.is_direct(health) && uplink.is_saturated(now) {
             return;
         }
         let (indices, state) = (self.list_unsent(), &mut self.state);
         let context = &mut Context { now, health, state };
-        let request_count = self.pipelines.len();
-        for pipeline in
-            Pipeline::start_uploads(context, &mut self.deliveries, &indices, request_count)
-        {
+        let (deliveries, request_count) = (&mut self.deliveries, self.pipelines.len());
+        let pipelines = match is_tested {
+            true => Pipeline::start_uploads(context, deliveries, &indices, request_count),
+            false => Vec::from_iter(Pipeline::start_whole_upload(context, deliveries, indices)),
+        };
+        for pipeline in pipelines {
             let is_outside = |index: &usize| {
                 *index != pipeline.last_index && !pipeline.preceding_indices.contains(index)
             };
@@ -345,11 +361,10 @@ impl Operation for Transfer {
         // A delivery that only waits for the reason of a late item takes no other's turn.
         let (mut position, mut rank) = (0, 0);
         loop {
-            // An active delivery tests the node meanwhile.
             if position == self.active.len() && !has_timed_out {
                 self.requeue_failed_pipelines();
-                if is_final && rank > 0 {
-                    self.start_pipelines(now, health);
+                if is_final && !self.state.is_closing {
+                    self.start_pipelines(now, health, rank > 0);
                 }
             }
             let state = &mut self.state;
@@ -427,10 +442,10 @@ impl Operation for Transfer {
                     self.ends_at = now.saturating_add(self.options.timeout);
                 }
                 for pipeline in self.pipelines.extract_if(.., |pipeline| pipeline.id == id) {
-                    for index in pipeline.preceding_indices {
-                        self.deliveries[index].request_answers(context);
-                        self.active.push(index);
+                    for index in &pipeline.preceding_indices {
+                        self.deliveries[*index].record_admission(context, pipeline.node);
                     }
+                    self.admitted_pipelines.push((pipeline, now));
                 }
             }
             Some(Pending::HolderCheck) => state.requests.cancel_request(id),
@@ -490,6 +505,16 @@ impl Operation for Transfer {
         if let Some(silent_node) = attempt.entry_node.filter(|_| !had_target) {
             for delivery in &mut self.deliveries[index + 1..] {
                 delivery.redirect_upload(silent_node, target);
+            }
+            // One submission is as soon copied as asked for.
+            for pipeline in self
+                .pipelines
+                .iter()
+                .filter(|pipeline| pipeline.last_index == index)
+            {
+                if let [preceding_index] = pipeline.preceding_indices[..] {
+                    self.deliveries[preceding_index].target = Some(target);
+                }
             }
         }
         // The earlier transfer went in order, so it is unlikely to have sent those after a missing one.

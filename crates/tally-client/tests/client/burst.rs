@@ -38,6 +38,16 @@ fn acknowledged_client_asks_no_other_node_in_a_proven_overload() {
 }
 
 #[test]
+fn carrier_makes_one_upload_and_one_poll_before_the_deadline_of_an_overload() {
+    let mut scenario = create_burst(ms(2_000));
+    scenario.start_times.insert(0, ms(0));
+    scenario.commit_delay = ms(4_500);
+    let count = scenario.run().timely_request_count;
+    // The first carrier is earlier than the last 3 s.
+    assert!(count <= 2 * CARRIER_COUNT + 20, "{count}");
+}
+
+#[test]
 fn busy_node_that_its_peers_hear_causes_one_query_at_two_nodes_and_no_copy() {
     let mut scenario = create_burst(ms(0)).with_fault(Fault::Busy(ms(600)), 1, ms(0));
     scenario.options.first_node = Some(NodeId(1));

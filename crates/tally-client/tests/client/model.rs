@@ -197,6 +197,7 @@ impl Scenario {
             decided_at: HashMap::new(),
             waits: Vec::new(),
             entry_nodes: HashMap::new(),
+            uploaded_nodes: HashMap::new(),
             run: Run::default(),
             committee,
             scenario: Self {
@@ -224,6 +225,8 @@ pub struct Run {
     pub query_count: usize,
     /// Those of the queries that ask a further node.
     pub first_query_count: usize,
+    /// The uploads and queries that start before the close.
+    pub timely_request_count: usize,
     pub connection_count: usize,
     pub sent_size: usize,
 }
@@ -297,6 +300,8 @@ struct Model {
     waits: Vec<std::ops::Range<Duration>>,
     /// The nodes that have admitted it.
     entry_nodes: HashMap<ItemId, NodeSet>,
+    /// The nodes that each transfer has uploaded to.
+    uploaded_nodes: HashMap<usize, NodeSet>,
     run: Run,
 }
 
@@ -411,10 +416,19 @@ impl Model {
                 Command::Send(id, request) => {
                     self.run.query_count +=
                         usize::from(matches!(request.call, Call::Outcomes { .. }));
-                    self.run.first_query_count += usize::from(matches!(
-                        request.call,
-                        Call::Outcomes { is_first: true, .. }
-                    ));
+                    if let Call::Outcomes { is_first: true, .. } = request.call {
+                        let entry_nodes = self.uploaded_nodes.get(&index);
+                        self.run.first_query_count += usize::from(
+                            entry_nodes.is_none_or(|nodes| !nodes.contains(request.node)),
+                        );
+                    } else if let Call::Submit { .. } = request.call {
+                        self.uploaded_nodes
+                            .entry(index)
+                            .or_default()
+                            .insert(request.node);
+                    }
+                    self.run.timely_request_count +=
+                        usize::from(request.call != Call::Heartbeats && now < self.scenario.close);
                     self.pending.insert((index, id), request.clone());
                     self.send_part(now, (index, id), request, 0);
                 }

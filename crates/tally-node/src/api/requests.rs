@@ -125,6 +125,15 @@ fn is_round_ended(result: &Result<Answers, ApiError>) -> bool {
     matches!(result, Err(error) if error.code == ErrorCode::RoundEnded)
 }
 
+/// Returns the error in the `result` for a preceding submission. The last part of an ended round is
+/// answered from its stored outcomes.
+fn check_part(result: Option<Result<Answers, ApiError>>) -> HttpResult<()> {
+    result
+        .filter(|result| !is_round_ended(result))
+        .transpose()?;
+    Ok(())
+}
+
 impl Api {
     fn queue_request(
         &self,
@@ -215,24 +224,25 @@ pub(super) async fn post_submission(
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
-            // The last part of an ended round is answered from its stored outcomes.
-            (receiver
-                .try_recv()
-                .ok()
-                .filter(|result| !is_round_ended(result)))
-            .transpose()?;
+            check_part(receiver.try_recv().ok())?;
         }
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
     let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
-    api.answer_request(
-        &connection,
-        request,
-        wait,
-        read_at,
-        (reservation, acknowledgement),
-    )
-    .await
+    let guards = (reservation, acknowledgement.clone());
+    let answer = api.answer_request(&connection, request, wait, read_at, guards);
+    // The acknowledgement is for every part, so it waits for their errors.
+    let check_parts = async move {
+        let _acknowledgement = acknowledgement;
+        for (receiver, _overhead) in parts
+            .into_iter()
+            .filter(|(receiver, _)| !receiver.is_terminated())
+        {
+            check_part(receiver.await.ok())?;
+        }
+        Ok(())
+    };
+    Ok(tokio::try_join!(answer, check_parts)?.0)
 }
 
 /// Get the outcomes of bids or claims by their ids.
