@@ -10,7 +10,9 @@ use tally_protocol::Timestamp;
 use tally_protocol::api::{NodeStatus, Phase};
 
 use crate::api::Api;
+use crate::clock::get_wall_time;
 use crate::network::run_blocking;
+use crate::prefault::is_burst_period;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The ticks for which pressure lasts after its cause.
@@ -123,7 +125,10 @@ pub(crate) async fn monitor_memory(
     for tick in 1_u64.. {
         tokio::time::sleep(TICK_INTERVAL).await;
         let had_pressure = remaining_count > 0;
+        // An honest burst crosses the threshold too, and faulting its pages in again would lose bids.
+        let close = *api.inventory.pending_close.lock();
         remaining_count = match api.metrics.http.buffered_bytes.get() > threshold {
+            _ if close.is_some_and(|close| is_burst_period(get_wall_time(), close)) => 0,
             true => RECOVERY_TICK_COUNT,
             false => remaining_count.saturating_sub(1),
         };

@@ -16,6 +16,11 @@ const MAX_SIZE: usize = 320 << 20;
 /// About the size of a batch.
 const BLOCK_SIZE: usize = 256 << 10;
 
+/// Returns whether `now` is in the last seconds before `close`, in which the heap keeps its free pages.
+pub(crate) fn is_burst_period(now: Timestamp, close: Timestamp) -> bool {
+    now < close && close <= now + LEAD
+}
+
 /// Decides when to fault in how much.
 #[derive(Default)]
 pub(crate) struct PrefaultSchedule {
@@ -31,7 +36,7 @@ impl PrefaultSchedule {
         carrier_count: usize,
     ) -> Option<usize> {
         let is_due =
-            now < close && close <= now + LEAD && self.prepared_close.replace(close) != Some(close);
+            is_burst_period(now, close) && self.prepared_close.replace(close) != Some(close);
         let block_count = MAX_SIZE.min(SIZE_PER_CARRIER * carrier_count) / BLOCK_SIZE;
         (is_due && block_count > 0).then_some(block_count)
     }
