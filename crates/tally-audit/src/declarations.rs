@@ -82,12 +82,15 @@ impl FoldedBids {
         let (claims, answers) = take_claims(pool, round, reader, move |items| {
             self.check_batch(round, result, items)
         })?;
-        let declarations = Declarations::new(
-            result,
-            derive_blinding(round, bids.iter().map(|bid| bid.id)),
-            bids.iter().map(|bid| (bid.lane, bid.carrier)),
-            (claims.iter().zip(answers)).map(|(claim, answer)| (claim.lane, claim.carrier, answer)),
-        );
+        let declarations = pool.install(|| {
+            Declarations::new(
+                result,
+                derive_blinding(round, bids.iter().map(|bid| bid.id)),
+                bids.iter().map(|bid| (bid.lane, bid.carrier)),
+                (claims.iter().zip(answers))
+                    .map(|(claim, answer)| (claim.lane, claim.carrier, answer)),
+            )
+        });
         Ok((claims, declarations))
     }
 

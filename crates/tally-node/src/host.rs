@@ -129,7 +129,7 @@ impl Host {
         let mut succession = SuccessionProgress::default();
         let (mut timeout, mut was_stalled, mut was_overdue) = (Duration::ZERO, false, false);
         loop {
-            crate::memory::release_thread_memory();
+            self.workers.release_memory();
             self.inbox.take_inputs(timeout, &mut inputs);
             let start = get_now();
             for id in current.responders.remove_cancelled(start.monotonic) {

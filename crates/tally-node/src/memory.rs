@@ -50,6 +50,15 @@ pub(crate) fn release_thread_memory() {
     }
 }
 
+/// Calls [`release_thread_memory`] on this thread and on each one of `pool`.
+pub(crate) fn release_pool_memory(pool: &rayon::ThreadPool) {
+    let earlier_tick = HANDLED_TICK.get();
+    release_thread_memory();
+    if ![0, earlier_tick].contains(&HANDLED_TICK.get()) {
+        pool.spawn_broadcast(|_| release_thread_memory());
+    }
+}
+
 /// Returns the messages of `receiver`, and calls [`release_thread_memory`] while there are none.
 pub(crate) fn receive_messages<T>(receiver: &Receiver<T>) -> impl Iterator<Item = T> {
     std::iter::from_fn(|| {

@@ -6,15 +6,16 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
-use crossbeam_channel::{Sender, bounded, unbounded};
+use crossbeam_channel::{Sender, bounded};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
+use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
 use tally_protocol::{NodeId, NodeSet};
 use tally_replica::{BatchId, Envelope, Event, Job, Message};
 
 use crate::current_round::RoundBatches;
 use crate::inbox::Inbox;
-use crate::memory::receive_messages;
+use crate::memory::{receive_messages, release_pool_memory};
 use crate::metrics::Metrics;
 use crate::transport::Transport;
 
@@ -59,7 +60,10 @@ type StoredSend = (Arc<RoundBatches>, NodeId, BatchId, bool);
 
 /// The queues of both pools. The threads end when it is dropped.
 pub(crate) struct Workers {
-    jobs: Sender<(Arc<RoundBatches>, Job)>,
+    /// A job can divide its work among these threads.
+    pool: ThreadPool,
+    inbox: Arc<Inbox>,
+    metrics: Arc<Metrics>,
     reads: Sender<StoredSend>,
 }
 
@@ -70,17 +74,18 @@ impl Workers {
         transport: &Transport,
         metrics: &Metrics,
     ) -> Result<Self> {
-        let (jobs, job_receiver) = unbounded::<(Arc<RoundBatches>, Job)>();
-        for _ in 0..worker_count {
-            let (jobs, metrics) = (job_receiver.clone(), metrics.clone());
-            let output_inbox = inbox.clone();
-            spawn_thread("worker", inbox, move || {
-                lower_priority(WORKER_NICENESS)?;
-                receive_messages(&jobs)
-                    .for_each(|(batches, job)| run_job(&batches, job, &output_inbox, &metrics));
-                Ok(())
-            })?;
-        }
+        let spawn_worker = |thread: ThreadBuilder| {
+            let run_worker = || lower_priority(WORKER_NICENESS).map(|()| thread.run());
+            (spawn_thread("worker", inbox, run_worker).map(drop)).map_err(std::io::Error::other)
+        };
+        let failed_inbox = inbox.clone();
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(worker_count)
+            .panic_handler(move |_| {
+                failed_inbox.stop_node(Err(anyhow!("the worker thread panicked")))
+            })
+            .spawn_handler(spawn_worker)
+            .build()?;
         let (reads, read_receiver) = bounded::<StoredSend>(MAX_QUEUED_READS);
         for _ in 0..READER_COUNT {
             let (reads, transport) = (read_receiver.clone(), transport.clone());
@@ -103,12 +108,22 @@ impl Workers {
                 Ok(())
             })?;
         }
-        Ok(Self { jobs, reads })
+        Ok(Self {
+            pool,
+            inbox: inbox.clone(),
+            metrics: Arc::new(metrics.clone()),
+            reads,
+        })
     }
 
     pub fn queue_job(&self, batches: &Arc<RoundBatches>, job: Job) {
-        // This fails only after all workers have failed, which stops the node.
-        let _ = self.jobs.send((batches.clone(), job));
+        let (batches, inbox, metrics) = (batches.clone(), self.inbox.clone(), self.metrics.clone());
+        (self.pool).spawn_fifo(move || run_job(&batches, job, &inbox, &metrics));
+    }
+
+    /// Lets this thread and each worker return their free pages, if the node has become idle.
+    pub fn release_memory(&self) {
+        release_pool_memory(&self.pool);
     }
 
     /// Sends a stored batch, unless the queue is full. The peer asks again.

@@ -10,6 +10,8 @@ use crate::Digest;
 /// [`Format`](crate::Format).
 pub const PROTOCOL_VERSION: u8 = 1;
 
+const HASH_BUFFER_SIZE: usize = 64 << 10;
+
 /// Bytes that are not the encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid encoding: {0}")]
@@ -58,7 +60,14 @@ pub fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeEr
 /// Hashes the encoding of `value` with BLAKE3 in key derivation mode, with `domain` as the context.
 pub fn hash<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
     // Buffering lets BLAKE3 hash several chunks at once instead of one small field at a time.
-    hash_encoded(domain, &[&encode(value)])
+    let mut hasher = blake3::Hasher::new_derive_key(domain);
+    let mut writer = io::BufWriter::with_capacity(HASH_BUFFER_SIZE, &mut hasher);
+    (value
+        .serialize(&mut writer)
+        .and_then(|()| io::Write::flush(&mut writer)))
+    .expect("no protocol type has a sequence of 2^32 elements");
+    drop(writer);
+    Digest(hasher.finalize().into())
 }
 
 /// Returns [`hash`] of the value whose encoding is the concatenation of `parts`.

@@ -1,6 +1,5 @@
 //! A round's manifest and keys, as certified by the committee.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -110,7 +109,8 @@ pub struct VerifiedRound {
     digest: Digest,
     encryption_key: EncryptionKey,
     award_key: AwardKey,
-    carrier_indices: HashMap<PublicKey, CarrierIndex>,
+    /// The only shard whose carriers are known, and the number of shards.
+    shard: Option<(ShardIndex, std::num::NonZeroU8)>,
 }
 
 impl VerifiedRound {
@@ -129,17 +129,13 @@ impl VerifiedRound {
         let award_key = AwardKey::new(&encryption_key, scheme, &manifest.award_key)
             .map_err(|error| RoundError::Keys(error.to_string()))?
             .with_win_proofs(manifest.format >= Format::V4);
-        let carrier_keys = manifest
-            .carriers
-            .listed()
-            .iter()
-            .map(|carrier| carrier.public_key);
+        manifest.carriers.fill_caches();
         Ok(Self {
             committee: committee.clone(),
             digest: keys.statement.get_digest(committee),
             encryption_key,
             award_key,
-            carrier_indices: carrier_keys.zip((0..).map(CarrierIndex)).collect(),
+            shard: None,
             certified,
         })
     }
@@ -155,7 +151,7 @@ impl VerifiedRound {
     /// Treats every carrier outside `shard` as unknown, so that no item counts in two shards.
     #[must_use]
     pub fn with_shard(mut self, shard: ShardIndex, shard_count: std::num::NonZeroU8) -> Self {
-        (self.carrier_indices).retain(|key, _| ShardIndex::select(key, shard_count) == shard);
+        self.shard = Some((shard, shard_count));
         self
     }
 
@@ -202,7 +198,9 @@ impl VerifiedRound {
     /// Returns the roster position of the carrier with `key`. A round whose roster is omitted
     /// has none: check a [`RosterEntry`](crate::RosterEntry) instead.
     pub fn find_carrier(&self, key: &PublicKey) -> Option<CarrierIndex> {
-        self.carrier_indices.get(key).copied()
+        let is_in_shard =
+            (self.shard).is_none_or(|(shard, count)| ShardIndex::select(key, count) == shard);
+        (self.manifest().carriers.find_carrier(key)).filter(|_| is_in_shard)
     }
 
     /// Returns the context of the proof of a bid by `carrier` on `lane`.

@@ -43,8 +43,8 @@ pub(crate) struct Context {
     pub round: RoundId,
     /// Whether batches of submissions name their origins. Releases before format 4 cannot parse that.
     pub has_batch_origins: bool,
-    /// The keys of the round's carriers, once the node has its manifest.
-    pub carrier_keys: std::collections::HashSet<tally_protocol::PublicKey>,
+    /// The round's carriers, once the node has its manifest.
+    pub roster: tally_protocol::Roster,
     /// See [`Event::ReadsStalled`](crate::Event::ReadsStalled).
     pub has_stalled_reads: bool,
     pub now: Now,
@@ -74,7 +74,7 @@ impl Context {
             config,
             round,
             has_batch_origins: true,
-            carrier_keys: Default::default(),
+            roster: Default::default(),
             has_stalled_reads: false,
             now,
             clock: Clock::new(rng.next_u64(), now),
@@ -93,10 +93,7 @@ impl Context {
 
     /// Takes the round's adopted manifest.
     pub fn set_manifest(&mut self, manifest: &tally_protocol::Manifest) {
-        if self.carrier_keys.is_empty() {
-            let carriers = manifest.carriers.listed().iter();
-            self.carrier_keys = carriers.map(|carrier| carrier.public_key).collect();
-        }
+        self.roster = manifest.carriers.clone();
         self.has_batch_origins = manifest.format >= tally_protocol::Format::V4;
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::{Batch, BatchId};
 
 /// Reads batches whose writes are synced, and the caches.
-pub trait BatchSource {
+pub trait BatchSource: Sync {
     /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>>;
 

@@ -168,7 +168,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         bidder_list: arguments.bidder_list,
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
-        carriers: tally_protocol::Roster::Complete(carriers),
+        carriers: tally_protocol::Roster::from_iter(carriers),
         ..Manifest::default()
     };
     manifest.validate()?;

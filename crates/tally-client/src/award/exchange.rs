@@ -241,8 +241,7 @@ impl<'a> Awards<'a> {
     pub fn create_publication(&self, checkpoint: &Checkpoint) -> Publication {
         let (round, committee) = (self.round, self.round.committee());
         let checkpoint = checkpoint.get_digest(committee);
-        let sums = (self.declarations.lanes.par_iter()).map(|lane| lane.sum_answers(round));
-        let ranking = Ranking::with_sums(round, self.declarations, sums.collect());
+        let ranking = Ranking::new(round, self.declarations);
         let carriers = round.manifest().carriers.listed();
         let sign_notice = |carrier: CarrierIndex| {
             let key = &carriers[carrier.0 as usize].public_key;

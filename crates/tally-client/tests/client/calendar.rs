@@ -28,7 +28,7 @@ fn event_follows_extensions_and_the_result_under_one_id() {
     let (committee, period) = (create_offline_committee(), 24 * HOUR);
     let public_key = get_carrier_key().public_key();
     let id = "C".to_owned();
-    let roster = Roster::Complete(vec![Carrier { id, public_key }]);
+    let roster = Roster::from_iter(vec![Carrier { id, public_key }]);
     let round = create_round_with_claim_period(&committee, ROUND, roster, 86_400_000);
     let extended = RoundStatus {
         phase: Phase::Bidding,

@@ -67,7 +67,7 @@ pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
         id: "C".to_owned(),
         public_key: get_carrier_key().public_key(),
     };
-    create_round_with_roster(committee, round, Roster::Complete(vec![carrier]))
+    create_round_with_roster(committee, round, Roster::from_iter(vec![carrier]))
 }
 
 pub fn create_round_with_roster(

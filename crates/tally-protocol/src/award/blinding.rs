@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use rayon::prelude::*;
 use tally_crypto::bid::award::Ciphertext;
 
 use super::Standing;
@@ -54,14 +55,16 @@ pub struct StandingTree {
 }
 
 impl StandingTree {
-    pub(super) fn new(standings: impl Iterator<Item = Standing>, blinding: Option<Digest>) -> Self {
-        let mut leaves = Vec::new();
-        for standing in standings {
+    pub(super) fn new(
+        standings: impl ParallelIterator<Item = Standing>,
+        blinding: Option<Digest>,
+    ) -> Self {
+        let hash_standing = |standing: Standing| {
             let derive_salt =
                 |blinding| hash("tally v3 standing salt", &(blinding, standing.carrier));
-            leaves.push(standing.get_leaf());
-            leaves.extend(blinding.map(derive_salt));
-        }
+            std::iter::once(standing.get_leaf()).chain(blinding.map(derive_salt))
+        };
+        let leaves = standings.flat_map_iter(hash_standing).collect();
         Self {
             tree: MerkleTree::new(leaves),
             leaves_per_carrier: 1 + u32::from(blinding.is_some()),

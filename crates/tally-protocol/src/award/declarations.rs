@@ -1,9 +1,12 @@
 //! The accepted declarations of a round, and what the checkpoint certifies about them (section 6).
+//!
+//! The work for each lane and each carrier runs on the current Rayon pool.
 
 use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use tally_crypto::bid::award::{Ciphertext, sum_prefixes};
 
 use super::blinding::rank_by_ciphertext;
@@ -85,19 +88,19 @@ impl Declarations {
         for (lane, carrier, answer) in declarations {
             lanes[lane.0 as usize].declarers.push((carrier, answer));
         }
-        for lane in &mut lanes {
-            lane.declarers.sort_unstable_by_key(|declarer| declarer.0);
-        }
         for (lane, carrier) in bids {
-            let is_cleared = result.lanes[lane.0 as usize].clearing_step.is_some();
-            let lane = &mut lanes[lane.0 as usize];
-            let position = (lane.declarers).binary_search_by_key(&carrier, |declarer| declarer.0);
-            if is_cleared && position.is_err() {
-                lane.non_declarers.push(carrier);
+            if result.lanes[lane.0 as usize].clearing_step.is_some() {
+                lanes[lane.0 as usize].non_declarers.push(carrier);
             }
         }
         let seed = &result.certificate.statement.seed;
-        for (index, lane) in (0..).map(LaneIndex).zip(&mut lanes) {
+        lanes.par_iter_mut().enumerate().for_each(|(index, lane)| {
+            let (index, declarers) = (LaneIndex(index as u32), &mut lane.declarers);
+            declarers.sort_unstable_by_key(|declarer| declarer.0);
+            (lane.non_declarers).retain(|carrier| {
+                (declarers.binary_search_by_key(carrier, |declarer| declarer.0)).is_err()
+            });
+            lane.non_declarers.shrink_to_fit();
             let summary = LaneSummary::from(&result.lanes[index.0 as usize]);
             lane.supply = get_clearing_supply(&summary).unwrap_or(0);
             lane.non_declarers.sort_unstable();
@@ -107,7 +110,7 @@ impl Declarations {
                     .sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0)),
             }
             lane.declarers.shrink_to_fit();
-        }
+        });
         Self { blinding, lanes }
     }
 
@@ -118,7 +121,7 @@ impl Declarations {
 
     fn get_digest(&self) -> Digest {
         let hash_lane = |lane| hash("tally v2 lane declarations", lane);
-        let digests: Vec<_> = self.lanes.iter().map(hash_lane).collect();
+        let digests: Vec<_> = self.lanes.par_iter().map(hash_lane).collect();
         match self.blinding {
             Some(blinding) => hash("tally v3 declarations", &(blinding, digests)),
             None => hash("tally v2 declarations", &digests),
@@ -171,11 +174,10 @@ impl<'a> Ranking<'a> {
     /// # Panics
     /// If `declarations` are not verified declarations of `round`, or its roster is omitted.
     pub fn new(round: &'a VerifiedRound, declarations: &'a Declarations) -> Self {
-        let sums = declarations
-            .lanes
-            .iter()
-            .map(|lane| lane.sum_answers(round));
-        Self::with_sums(round, declarations, sums.collect())
+        // The first lanes may hold most of the declarations, so each lane is its own task.
+        let lanes = declarations.lanes.par_iter().with_max_len(1);
+        let sums = lanes.map(|lane| lane.sum_answers(round)).collect();
+        Self::with_sums(round, declarations, sums)
     }
 
     /// Like [`Self::new`], for a caller that has [`LaneDeclarations::sum_answers`] of every lane.
@@ -229,22 +231,26 @@ impl<'a> Ranking<'a> {
         &self.ranks[carrier.0 as usize]
     }
 
+    fn get_standing(&self, carrier: CarrierIndex) -> Standing {
+        Standing {
+            carrier,
+            public_key: self.round.manifest().carriers[carrier.0 as usize].public_key,
+            lanes: (self.get_ranks(carrier).iter())
+                .map(|&(lane, rank)| self.get_lane_standing(lane, rank))
+                .collect(),
+        }
+    }
+
     /// Returns the standing of every carrier of the roster, in order.
     pub fn list_standings(&self) -> impl Iterator<Item = Standing> {
-        (0..self.ranks.len() as u32)
-            .map(CarrierIndex)
-            .map(|carrier| Standing {
-                carrier,
-                public_key: self.round.manifest().carriers[carrier.0 as usize].public_key,
-                lanes: (self.get_ranks(carrier).iter())
-                    .map(|&(lane, rank)| self.get_lane_standing(lane, rank))
-                    .collect(),
-            })
+        (0..self.ranks.len() as u32).map(|index| self.get_standing(CarrierIndex(index)))
     }
 
     /// Builds the Merkle tree of [`Self::list_standings`].
     pub fn build_tree(&self) -> StandingTree {
-        StandingTree::new(self.list_standings(), self.declarations.blinding)
+        let indices = (0..self.ranks.len() as u32).into_par_iter();
+        let standings = indices.map(|index| self.get_standing(CarrierIndex(index)));
+        StandingTree::new(standings, self.declarations.blinding)
     }
 
     /// Returns what the checkpoint certifies.

@@ -111,7 +111,7 @@ impl From<ManifestV1> for Manifest {
             steps_per_element: manifest.steps_per_element,
             lanes: lanes.collect(),
             bidder_list: BidderList::Public,
-            carriers: Roster::Complete(manifest.carriers),
+            carriers: Roster::from_iter(manifest.carriers),
             ..Self::default()
         }
     }

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tally_crypto::PointBytes;
 use tally_crypto::bid::BidLayout;
@@ -273,7 +274,9 @@ impl Manifest {
         require!(!carriers.is_empty(), "its roster is omitted");
         let mut carrier_ids = HashSet::with_capacity(carrier_count);
         let mut keys = HashSet::with_capacity(carrier_count);
-        for Carrier { id, public_key } in carriers {
+        let invalid_index =
+            (carriers.par_iter()).position_first(|carrier| !carrier.public_key.is_valid());
+        for (index, Carrier { id, public_key }) in carriers.iter().enumerate() {
             require!(!id.is_empty(), "a carrier has an empty id");
             validate_text("carrier id", id)?;
             require!(carrier_ids.insert(id), "carrier {id:?} appears twice");
@@ -282,7 +285,7 @@ impl Manifest {
                 "carrier {id:?} has the key of another carrier"
             );
             require!(
-                public_key.is_valid(),
+                invalid_index != Some(index),
                 "the key of carrier {id:?} is invalid or of small order"
             );
         }

@@ -1,11 +1,14 @@
 //! The carriers of a round, and the Merkle proof of one carrier's entry (protocol.md 5.1).
 
-use std::ops::Index;
+use std::collections::HashMap;
+use std::ops::{Index, IndexMut};
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{deserialize_bounded, hash};
+use crate::hash_many::hash_many;
 use crate::merkle::{MerkleTree, compute_root};
 use crate::{CarrierIndex, Digest, Manifest, PublicKey};
 
@@ -19,20 +22,42 @@ pub struct Carrier {
 }
 
 impl Carrier {
+    const LEAF_DOMAIN: &str = "tally v2 roster entry";
+
     fn get_leaf(&self) -> Digest {
-        hash("tally v2 roster entry", self)
+        hash(Self::LEAF_DOMAIN, self)
     }
 }
+
+/// A list of carriers. Its Merkle root and its index of keys take 0.1 s for 400,000, so they are
+/// computed once.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct CarrierList {
+    #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_CARRIERS }, _>")]
+    carriers: Vec<Carrier>,
+    #[borsh(skip)]
+    #[serde(skip)]
+    root: OnceLock<Digest>,
+    #[borsh(skip)]
+    #[serde(skip)]
+    indices: OnceLock<HashMap<PublicKey, CarrierIndex>>,
+}
+
+impl PartialEq for CarrierList {
+    fn eq(&self, other: &Self) -> bool {
+        self.carriers == other.carriers
+    }
+}
+
+impl Eq for CarrierList {}
 
 /// The carriers of a round. Both forms give a manifest the same digest.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(untagged)]
 pub enum Roster {
     /// Every carrier, as the exchange, nodes and auditors need it.
-    Complete(
-        #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_CARRIERS }, _>")]
-        Vec<Carrier>,
-    ),
+    Complete(Arc<CarrierList>),
     /// Only a commitment, against which a carrier checks its own [`RosterEntry`].
     Omitted {
         /// The number of carriers.
@@ -46,7 +71,7 @@ impl Roster {
     /// The number of carriers, whether or not they are listed.
     pub fn len(&self) -> usize {
         match self {
-            Self::Complete(carriers) => carriers.len(),
+            Self::Complete(list) => list.carriers.len(),
             Self::Omitted { count, .. } => *count as usize,
         }
     }
@@ -59,14 +84,30 @@ impl Roster {
     /// The carriers in order, or none if the roster is omitted.
     pub fn listed(&self) -> &[Carrier] {
         match self {
-            Self::Complete(carriers) => carriers,
+            Self::Complete(list) => &list.carriers,
             Self::Omitted { .. } => &[],
         }
     }
 
+    /// Returns the position of the last listed carrier with `key`.
+    pub fn find_carrier(&self, key: &PublicKey) -> Option<CarrierIndex> {
+        let Self::Complete(list) = self else {
+            return None;
+        };
+        let keys = list.carriers.iter().map(|carrier| carrier.public_key);
+        let build_index = || keys.zip((0..).map(CarrierIndex)).collect();
+        list.indices.get_or_init(build_index).get(key).copied()
+    }
+
+    /// Does the work that the first [`Self::find_carrier`] and the first digest of the manifest would do.
+    pub fn fill_caches(&self) {
+        self.find_carrier(&PublicKey([0; 32]));
+        self.get_commitment();
+    }
+
     /// Builds the Merkle tree of the listed carriers.
     pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(self.listed().iter().map(Carrier::get_leaf).collect())
+        MerkleTree::new(hash_many(Carrier::LEAF_DOMAIN, self.listed()))
     }
 
     /// Returns the [`Roster::Omitted`] form.
@@ -77,9 +118,12 @@ impl Roster {
 
     fn get_commitment(&self) -> (u32, Digest) {
         match self {
-            Self::Complete(carriers) => {
-                let root = self.build_tree().root().unwrap_or(Digest([0; 32]));
-                (carriers.len() as u32, root)
+            Self::Complete(list) => {
+                let compute_root = || self.build_tree().root().unwrap_or(Digest([0; 32]));
+                (
+                    list.carriers.len() as u32,
+                    *list.root.get_or_init(compute_root),
+                )
             }
             Self::Omitted { count, root } => (*count, *root),
         }
@@ -94,13 +138,16 @@ impl Roster {
 
 impl Default for Roster {
     fn default() -> Self {
-        Self::Complete(Vec::new())
+        Self::Complete(Arc::default())
     }
 }
 
 impl FromIterator<Carrier> for Roster {
     fn from_iter<T: IntoIterator<Item = Carrier>>(carriers: T) -> Self {
-        Self::Complete(carriers.into_iter().collect())
+        Self::Complete(Arc::new(CarrierList {
+            carriers: carriers.into_iter().collect(),
+            ..CarrierList::default()
+        }))
     }
 }
 
@@ -109,6 +156,17 @@ impl Index<usize> for Roster {
 
     fn index(&self, index: usize) -> &Carrier {
         &self.listed()[index]
+    }
+}
+
+impl IndexMut<usize> for Roster {
+    fn index_mut(&mut self, index: usize) -> &mut Carrier {
+        let Self::Complete(list) = self else {
+            panic!("the roster is omitted");
+        };
+        let list = Arc::make_mut(list);
+        (list.root, list.indices) = Default::default();
+        &mut list.carriers[index]
     }
 }
 
@@ -121,4 +179,26 @@ pub struct RosterEntry {
     pub carrier: Carrier,
     /// The siblings from the carrier's leaf to the roster's root.
     pub path: Vec<Digest>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changed_clone_has_its_own_root_and_index() {
+        let create_carrier = |number: u8| Carrier {
+            id: number.to_string(),
+            public_key: PublicKey([number; 32]),
+        };
+        let original = Roster::from_iter([1, 2].map(create_carrier));
+        original.fill_caches();
+        let mut changed = original.clone();
+        changed[1] = create_carrier(3);
+        let expected = Roster::from_iter([1, 3].map(create_carrier));
+        assert_eq!(changed.to_omitted(), expected.to_omitted());
+        let key = PublicKey([3; 32]);
+        assert_eq!(changed.find_carrier(&key), Some(CarrierIndex(1)));
+        assert_eq!(original.find_carrier(&key), None);
+    }
 }

@@ -70,10 +70,7 @@ pub fn create_manifest(lane_count: usize) -> Manifest {
 }
 
 pub fn get_carrier_mut(manifest: &mut Manifest, index: usize) -> &mut Carrier {
-    match &mut manifest.carriers {
-        Roster::Complete(carriers) => &mut carriers[index],
-        Roster::Omitted { .. } => panic!("the roster is omitted"),
-    }
+    &mut manifest.carriers[index]
 }
 
 /// Returns every node's signature on `statement`.

@@ -173,7 +173,7 @@ fn lists_beyond_their_limits_are_not_decoded() {
         |terms| terms.lanes = vec![Lane::default(); Manifest::MAX_LANES + 1],
         |terms| {
             let carriers = vec![terms.carriers[0].clone(); Manifest::MAX_CARRIERS + 1];
-            terms.carriers = Roster::Complete(carriers);
+            terms.carriers = Roster::from_iter(carriers);
         },
     ];
     for (index, change) in changes.into_iter().enumerate() {

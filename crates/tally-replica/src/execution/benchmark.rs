@@ -4,6 +4,7 @@
 //! prints CPU times, which it reads from Linux's `/proc`.
 
 use std::hint::black_box;
+use std::path::Path;
 
 use rand_chacha::ChaCha8Rng;
 use rand_core::{Rng, SeedableRng};
@@ -30,18 +31,27 @@ const ITEM_COUNT: u32 = CARRIER_COUNT * ITEMS_PER_CARRIER;
 /// A block then has 16,000 items.
 const CARRIERS_PER_BLOCK: u32 = 800;
 
-/// Returns the CPU time of this thread in milliseconds.
-fn read_cpu_ms() -> f64 {
-    // A yield makes the kernel update the counter.
-    std::thread::yield_now();
-    let text = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+/// Returns the CPU time in milliseconds of the thread with this `/proc` directory.
+fn read_thread_ms(directory: &Path) -> f64 {
+    let text = std::fs::read_to_string(directory.join("schedstat")).unwrap();
     text.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e6
 }
 
+fn read_cpu_ms() -> f64 {
+    // A yield makes the kernel update the counter.
+    std::thread::yield_now();
+    read_thread_ms(Path::new("/proc/thread-self"))
+}
+
 fn time_step<T>(name: &str, step: impl FnOnce() -> T) -> T {
-    let start = read_cpu_ms();
+    let read_process_ms = || {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap();
+        (threads.map(|thread| read_thread_ms(&thread.unwrap().path()))).sum::<f64>()
+    };
+    let (start, process_start) = (read_cpu_ms(), read_process_ms());
     let output = black_box(step());
-    println!("{name}: {:.0} ms", read_cpu_ms() - start);
+    let (own_ms, total_ms) = (read_cpu_ms() - start, read_process_ms() - process_start);
+    println!("{name}: {own_ms:.0} ms on the calling thread, of {total_ms:.0}");
     output
 }
 
@@ -114,7 +124,7 @@ fn execute_items(
     kind: ItemKind,
     rng: &mut ChaCha8Rng,
 ) {
-    let verifier = execution.state.as_ref().unwrap().0.clone();
+    let verifier = execution.verifier.clone().unwrap();
     let key = verifier.round.encryption_key();
     let secret = RootSecret::from_seed(&[0; 32]);
     let (bytes, _) = encrypt_bid(key, &secret, &[0; 32], Some(0), rng).unwrap();
@@ -217,7 +227,7 @@ fn measure_replica_steps() {
     });
 }
 
-/// One carrier in eight declares, so that a run is short. The times are of the calling thread.
+/// One carrier in eight declares, so that a run is short.
 #[test]
 #[ignore = "a measurement"]
 fn measure_conclusion() {

@@ -5,6 +5,7 @@
 use std::sync::{Arc, LazyLock};
 
 use rand_core::CryptoRng;
+use rayon::prelude::*;
 use tally_crypto::bid::award::{DeclarationInput, get_declared_ciphertext, verify_declarations};
 use tally_protocol::{
     CarrierIndex, DeclarationSummary, Declarations, LaneIndex, Outcome, PublishedResult, Ranking,
@@ -75,8 +76,8 @@ impl ClosedBids {
         claim_batches: &[AcceptedItems],
         source: &dyn BatchSource,
     ) -> Result<(DeclarationSummary, Arc<Declarations>), BatchId> {
-        let mut answers = Vec::new();
-        for items in claim_batches {
+        let read_answers = |items: &AcceptedItems| {
+            let mut answers = Vec::with_capacity(items.1.len());
             for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
                 let carrier = self.round.find_carrier(&submission.header.carrier);
                 answers.extend(submission.items.iter().flatten().map(|(lane, bytes)| {
@@ -85,7 +86,15 @@ impl ClosedBids {
                     (*lane, carrier, answer)
                 }));
             }
-        }
+            Ok(answers)
+        };
+        // Every batch is read, so that the error does not depend on the order of the threads.
+        let batches: Vec<Result<_, BatchId>> = claim_batches.par_iter().map(read_answers).collect();
+        let answers = batches
+            .into_iter()
+            .collect::<Result<Vec<_>, _>>()?
+            .into_iter()
+            .flatten();
         let accepted = (self.outcomes.iter()).filter(|outcome| outcome.refusal.is_none());
         let bid_ids = accepted.take(self.locations.len()).map(|bid| bid.id);
         let blinding = derive_blinding(&self.round, bid_ids);

@@ -16,7 +16,9 @@ use crate::{AcceptedItems, BatchId, BatchSource};
 pub(super) struct FoldedBids {
     round: Arc<VerifiedRound>,
     result: Arc<PublishedResult>,
-    batches: Vec<(AcceptedItems, OnceLock<Vec<Ciphertext>>)>,
+    batches: Vec<AcceptedItems>,
+    /// One element for each of `batches`. The first job allocates them.
+    ciphertexts: OnceLock<Vec<OnceLock<Vec<Ciphertext>>>>,
 }
 
 impl FoldedBids {
@@ -25,11 +27,11 @@ impl FoldedBids {
         result: Arc<PublishedResult>,
         batches: Vec<AcceptedItems>,
     ) -> Self {
-        let batches = Vec::from_iter(batches.into_iter().map(|batch| (batch, OnceLock::new())));
         Self {
             round,
             result,
             batches,
+            ciphertexts: OnceLock::new(),
         }
     }
 
@@ -37,7 +39,7 @@ impl FoldedBids {
     pub fn list_positions(&self) -> impl Iterator<Item = (u32, u32)> {
         (0..)
             .zip(&self.batches)
-            .flat_map(|(batch_index, ((_, flags), _))| {
+            .flat_map(|(batch_index, (_, flags))| {
                 let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
                 positions.map(move |(position, _)| (batch_index, position))
             })
@@ -50,7 +52,9 @@ impl FoldedBids {
         index: usize,
         source: &dyn BatchSource,
     ) -> Result<&[Ciphertext], BatchId> {
-        let ((id, accepted_flags), cached) = &self.batches[index];
+        let (id, accepted_flags) = &self.batches[index];
+        let create_cache = || vec![OnceLock::new(); self.batches.len()];
+        let cached = &self.ciphertexts.get_or_init(create_cache)[index];
         if let Some(ciphertexts) = cached.get() {
             return Ok(ciphertexts);
         }
@@ -92,7 +96,7 @@ impl FoldPrefetcher {
         }
         let (start, mut item_count) = (self.next_index, 0);
         while item_count < JOB_SIZE
-            && let Some(((_, accepted_flags), _)) = bids.batches.get(self.next_index)
+            && let Some((_, accepted_flags)) = bids.batches.get(self.next_index)
         {
             item_count += accepted_flags.len();
             self.next_index += 1;

@@ -14,6 +14,7 @@
 mod backlog;
 #[cfg(test)]
 mod benchmark;
+mod closed_set;
 mod declarations;
 mod export;
 mod folded_bids;
@@ -36,11 +37,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, ClosedSet, ClosedSetBuilder, Digest, ItemKind, NodeId, Outcome, OutcomeRoot,
-    PublishedResult, Receipt, ValidBid, VerifiedRound,
+    Certificate, ClosedSet, Digest, ItemKind, NodeId, Outcome, OutcomeRoot, PublishedResult,
+    Receipt, ValidBid, VerifiedRound,
 };
 
 use self::backlog::Backlog;
+use self::closed_set::{CiphertextDigests, build_closed_set};
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
 use self::folded_bids::FoldPrefetcher;
@@ -94,8 +96,9 @@ pub(crate) struct Execution {
     /// The ids of the blocks that earlier runs committed, until the restore job takes them.
     stored_block_ids: Option<Vec<Digest>>,
     /// Present once bidding is open and the stored outcomes are restored.
-    state: Option<(Verifier, Arc<ClosedSetBuilder>)>,
-    /// The blocks that were added before `state`, each with its arrival.
+    verifier: Option<Verifier>,
+    ciphertexts: CiphertextDigests,
+    /// The blocks that were added before `verifier`, each with its arrival.
     early_blocks: Vec<(OrderedBlock, Duration)>,
     /// The blocks with restored outcomes that the ledger has not added yet.
     restored_blocks: VecDeque<RestoredBlock>,
@@ -180,7 +183,7 @@ impl Execution {
         block: OrderedBlock,
         arrival: Duration,
     ) {
-        if self.state.is_none() {
+        if self.verifier.is_none() {
             return self.early_blocks.push((block, arrival));
         }
         if let Some(restored) = self.restored_blocks.pop_front() {
@@ -268,12 +271,12 @@ impl Execution {
     /// Returns a function that builds the set of the bids accepted so far, and their totals, unless a
     /// bid is not in the totals. The function sorts every lane, so it belongs in a job.
     pub fn get_accepted_set(&self) -> Option<(impl FnOnce() -> ClosedSet + use<>, Arc<Totals>)> {
-        let (verifier, builder) = self
-            .state
-            .as_ref()
-            .filter(|_| self.has_verified_outcomes(ItemKind::Bid))?;
-        let (builder, round) = (builder.clone(), verifier.round.clone());
-        Some((move || builder.build(&round), verifier.totals.clone()))
+        let verifier =
+            (self.verifier.as_ref()).filter(|_| self.has_verified_outcomes(ItemKind::Bid))?;
+        let (round, digests) = (verifier.round.clone(), self.ciphertexts.clone());
+        let (outcomes, bid_count) = (self.outcomes.list.clone(), self.outcomes.bids.count());
+        let build_set = move || build_closed_set(&round, &outcomes, bid_count, &digests);
+        Some((build_set, verifier.totals.clone()))
     }
 
     /// Returns the receipt for the outcome at `index`, once a quorum has signed it.
@@ -321,7 +324,7 @@ impl Execution {
     ) {
         match output {
             ExecutionOutput::Restored(restored) => {
-                self.state = Some((restored.verifier, Arc::new(restored.closed_set)));
+                (self.verifier, self.ciphertexts) = (Some(restored.verifier), restored.ciphertexts);
                 (self.outcomes, self.restored_blocks) = (restored.outcomes, restored.blocks);
                 self.receipts
                     .restore(restored.roots, restored.trees, restored.uncertified);
@@ -360,7 +363,7 @@ impl Execution {
         round: &Arc<VerifiedRound>,
         result: Option<&Arc<PublishedResult>>,
     ) {
-        let (Some((verifier, _)), None) = (&self.state, self.diverged_height) else {
+        let (Some(verifier), None) = (&self.verifier, self.diverged_height) else {
             return;
         };
         if let (None, Some(result)) = (&self.closed_bids, result)
@@ -471,8 +474,8 @@ impl Execution {
                 (imported.outcomes, tree, None)
             }
         };
-        if let (ItemKind::Bid, Some((_, closed_set))) = (kind, &mut self.state) {
-            outcomes::add_accepted_bids(Arc::make_mut(closed_set), totals, &outcomes);
+        if kind == ItemKind::Bid {
+            totals.expect_bids(&outcomes);
         }
         let (block, _) = self.blocks.pop_front()?;
         if let (block_count @ 1.., batch_count) = self.prefetched {
@@ -531,14 +534,12 @@ impl Execution {
         accepted: Option<VerifiedBlock>,
     ) {
         let root = self.receipts.get_root(index).clone();
-        if accepted.is_some() && root.kind == ItemKind::Bid {
-            self.snapshotter.new_bid_count += root.leaf_count as usize;
-        }
         let (accepted, ciphertexts) = accepted.map_or((None, Vec::new()), |block| {
             (Some(block.batches), block.ciphertexts)
         });
-        if let (ItemKind::Bid, Some((_, closed_set))) = (root.kind, &mut self.state) {
-            outcomes::add_ciphertexts(Arc::make_mut(closed_set), &outcomes, &ciphertexts);
+        if accepted.is_some() && root.kind == ItemKind::Bid {
+            self.snapshotter.new_bid_count += root.leaf_count as usize;
+            self.ciphertexts.set_block(index, &ciphertexts);
         }
         let record = OutcomeRecord {
             ciphertexts,

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use tally_protocol::{
-    CarrierIndex, Claim, ClosedSetBuilder, Digest, ItemId, ItemKind, LaneIndex, Outcome, Reason,
-};
+use tally_protocol::{CarrierIndex, Claim, Digest, ItemId, ItemKind, LaneIndex, Outcome, Reason};
 
 use super::id_index::IdIndex;
 use super::outcome_list::OutcomeList;
@@ -51,6 +49,12 @@ impl Accepted {
         keys.into_iter().map(|key| &self.batches[key])
     }
 
+    /// Lists the carrier and the lane of each item.
+    pub fn list_items(&self) -> impl Iterator<Item = (CarrierIndex, LaneIndex)> {
+        ((0..).map(CarrierIndex).zip(&self.indices))
+            .flat_map(|(carrier, lanes)| lanes.iter().map(move |&(lane, _)| (carrier, lane)))
+    }
+
     fn find(&self, outcome: &Outcome) -> Option<u32> {
         self.find_on_lane(outcome.carrier, outcome.lane)
     }
@@ -82,28 +86,6 @@ pub(crate) struct Outcomes {
     pub bids: Accepted,
     pub claims: Accepted,
     refused_counts: HashMap<CarrierIndex, u32>,
-}
-
-pub(super) fn add_accepted_bids(
-    closed_set: &mut ClosedSetBuilder,
-    totals: &Totals,
-    outcomes: &[Outcome],
-) {
-    let bids = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
-    totals.expect_bids(bids.clone());
-    bids.for_each(|bid| closed_set.add_bid(bid.lane, &bid.id));
-}
-
-/// Adds `ciphertexts`, the digests of the accepted bids among `outcomes`.
-pub(super) fn add_ciphertexts(
-    closed_set: &mut ClosedSetBuilder,
-    outcomes: &[Outcome],
-    ciphertexts: &[Digest],
-) {
-    let bids = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
-    for (bid, ciphertext) in bids.zip(ciphertexts) {
-        closed_set.add_ciphertext(bid.lane, bid.carrier, *ciphertext);
-    }
 }
 
 /// What only a node that has verified a block knows about it.
@@ -154,11 +136,8 @@ impl Outcomes {
     }
 
     pub fn get_sorted_claims(&self) -> Vec<Claim> {
-        let mut claims: Vec<_> = ((0..).map(CarrierIndex).zip(&self.claims.indices))
-            .flat_map(|(carrier, lanes)| {
-                lanes.iter().map(move |&(lane, _)| Claim { lane, carrier })
-            })
-            .collect();
+        let items = self.claims.list_items();
+        let mut claims = Vec::from_iter(items.map(|(carrier, lane)| Claim { lane, carrier }));
         claims.sort_unstable();
         claims
     }

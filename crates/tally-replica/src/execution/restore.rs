@@ -10,10 +10,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{ClosedSetBuilder, Digest, Format, ItemKind, VerifiedRound};
+use tally_protocol::{Digest, Format, ItemKind, VerifiedRound};
 
 use super::ExecutionOutput;
-use super::outcomes::{Outcomes, add_accepted_bids, add_ciphertexts};
+use super::closed_set::CiphertextDigests;
+use super::outcomes::Outcomes;
 use super::receipts::Receipts;
 use super::stored::{OutcomeRecord, Roots, StoredBlock, load_records, read_certificate};
 use super::totals::{Location, SnapshotLoader, Totals, TotalsSnapshot};
@@ -111,7 +112,7 @@ pub(super) struct RestoredBlock {
 
 pub(crate) struct Restored {
     pub(super) verifier: Verifier,
-    pub(super) closed_set: ClosedSetBuilder,
+    pub(super) ciphertexts: CiphertextDigests,
     pub(super) outcomes: Outcomes,
     pub(super) roots: Roots,
     pub(super) trees: Vec<OutcomeTree>,
@@ -154,15 +155,15 @@ pub(super) fn restore_execution(
         restored_totals.unwrap_or_else(|| (create_totals(), vec![false; stored_blocks.len()], 0));
 
     let last_block_id = stored_blocks.last().map(|block| block.id);
-    let (mut closed_set, mut blocks) = (ClosedSetBuilder::new(lane_count), VecDeque::new());
+    let (mut ciphertexts, mut blocks) = (CiphertextDigests::default(), VecDeque::new());
     let (mut unsummed_count, mut trees) = (0, Vec::new());
     for ((block, is_summed), index) in stored_blocks.into_iter().zip(summed_flags).zip(0..) {
         let (kind, range) = (roots.get(index).kind, roots.get_range(index));
         let items = outcomes.list.copy_range(range.clone());
         trees.push(OutcomeTree::new(&items));
         if kind == ItemKind::Bid {
-            add_accepted_bids(&mut closed_set, &totals, &items);
-            add_ciphertexts(&mut closed_set, &items, &block.ciphertexts);
+            totals.expect_bids(&items);
+            ciphertexts.set_block(index, &block.ciphertexts);
         }
         let is_verified = block.accepted.is_some();
         let is_summed = is_verified && (is_summed || kind != ItemKind::Bid);
@@ -193,7 +194,7 @@ pub(super) fn restore_execution(
     };
     Restored {
         verifier,
-        closed_set,
+        ciphertexts,
         outcomes,
         roots,
         trees,

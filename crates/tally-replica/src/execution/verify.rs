@@ -306,7 +306,7 @@ impl Verifier {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::Cell;
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use rand_core::SeedableRng;
     use tally_protocol::{LaneIndex, Submission};
@@ -318,13 +318,13 @@ mod tests {
     /// Returns `batch` for every id, and records the most references that the job has held at once.
     struct CountingSource {
         batch: Arc<Batch>,
-        max_reference_count: Cell<usize>,
+        max_reference_count: AtomicUsize,
     }
 
     impl BatchSource for CountingSource {
         fn read_batch(&self, _: &BatchId) -> Option<Arc<Batch>> {
             let count = Arc::strong_count(&self.batch);
-            self.max_reference_count.update(|max| max.max(count));
+            self.max_reference_count.fetch_max(count, Ordering::Relaxed);
             Some(self.batch.clone())
         }
     }
@@ -348,7 +348,7 @@ mod tests {
         let submission = Submission::sign(&node.committee, &derive_key(100), kind, ROUND, &items);
         let source = CountingSource {
             batch: Arc::new(Batch::from_submissions(kind, vec![submission.unwrap()])),
-            max_reference_count: Cell::new(0),
+            max_reference_count: AtomicUsize::new(0),
         };
         let ids = Vec::from_iter((0..20).map(|number| BatchId {
             kind: Some(kind),
@@ -359,6 +359,9 @@ mod tests {
         let batches = verifier.verify(inputs, &source, rng).batches;
         let verified_ids = (batches.iter()).filter_map(|(_, batch)| Some(*batch.as_ref()?.id));
         assert_eq!(Vec::from_iter(verified_ids), ids);
-        assert_eq!(source.max_reference_count.get(), MAX_READ_SIZE / ITEM_SIZE);
+        assert_eq!(
+            source.max_reference_count.into_inner(),
+            MAX_READ_SIZE / ITEM_SIZE
+        );
     }
 }

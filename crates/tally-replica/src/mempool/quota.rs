@@ -155,7 +155,8 @@ impl Quotas {
             // Every node can use the allowance before it hears of the others' batches.
             Owner::Carrier(key) => {
                 let limit = context.committee().nodes().len() * CARRIER_ALLOWANCE;
-                return context.carrier_keys.contains(&key) && self.get_carrier_total(&key) < limit;
+                return context.roster.find_carrier(&key).is_some()
+                    && self.get_carrier_total(&key) < limit;
             }
             Owner::Absent => return false,
         };
@@ -179,7 +180,7 @@ impl Quotas {
     pub fn charge_owner(&mut self, context: &mut Context, batch: &Batch) {
         let (origin, is_record) = match Owner::select(batch) {
             Owner::Node(origin) => (origin, batch.record().is_some()),
-            Owner::Carrier(key) if context.carrier_keys.contains(&key) => {
+            Owner::Carrier(key) if context.roster.find_carrier(&key).is_some() => {
                 return *self.carrier_bytes.entry(key).or_default() += get_cost(batch);
             }
             Owner::Carrier(_) | Owner::Absent => return,

@@ -81,8 +81,8 @@ impl RoundOptions {
                 .steps_per_element
                 .unwrap_or_else(|| BidLayout::choose_steps_per_element(ids.len() as u32)),
             lanes: workload.lanes.clone(),
-            carriers: tally_protocol::Roster::Complete(
-                ids.par_iter().map(create_carrier).collect(),
+            carriers: tally_protocol::Roster::from_iter(
+                ids.par_iter().map(create_carrier).collect::<Vec<_>>(),
             ),
             ..Manifest::default()
         };

@@ -222,10 +222,10 @@ impl Totals {
         }
     }
 
-    /// Notes accepted outcomes. It is called once for each, whether or not its bid is verified.
+    /// Notes the outcomes of bids. It is called once for each, whether or not its bid is verified.
     pub(super) fn expect_bids<'a>(&self, bids: impl IntoIterator<Item = &'a Outcome>) {
         let mut checksums = lock(&self.expected_checksums);
-        for bid in bids {
+        for bid in bids.into_iter().filter(|bid| bid.refusal.is_none()) {
             checksums[bid.lane.0 as usize] += get_checksum(&bid.id);
         }
     }
