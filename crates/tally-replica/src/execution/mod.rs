@@ -142,13 +142,25 @@ impl Execution {
 
     /// Returns whether the workers would have enough to do until a batch that is requested now arrives.
     pub fn are_workers_busy(&self, context: &Context) -> bool {
-        self.backlog() > BUSY_ITEMS_PER_WORKER * context.worker_count()
+        // Until the close, new bids must not wait for those that have outcomes.
+        let is_result_waiting =
+            self.closed_kinds.contains(&ItemKind::Bid) && !self.is_complete(ItemKind::Bid);
+        let item_count = match is_result_waiting {
+            true => self.scheduler.queued_item_count(),
+            false => self.backlog(),
+        };
+        item_count > BUSY_ITEMS_PER_WORKER * context.worker_count()
     }
 
     /// Returns how long the oldest block without outcomes has waited at `now`.
     pub fn get_delay(&self, now: Duration) -> Duration {
         (self.early_blocks.first().or(self.blocks.front()))
             .map_or(Duration::ZERO, |(_, arrival)| now.saturating_sub(*arrival))
+    }
+
+    /// Notes that bids wait for screening in this poll, so that verification leaves the workers to it.
+    pub fn yield_to_screening(&mut self, context: &Context) {
+        self.scheduler.last_screening_wait = Some(context.now.monotonic);
     }
 
     /// Takes every bid of batch `id`, which is being stored, so that they are not verified again.

@@ -2,6 +2,9 @@
 //!
 //! Verification runs beside ordering. Ordering takes a few round trips, so a batch can wait a
 //! little for others: one large multiscalar multiplication is cheaper than many small ones.
+//!
+//! Screening comes first. A bid that misses it is published without decompression hints, and then
+//! costs every node half as much again (`journal/execution-costs.md`).
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
@@ -15,6 +18,14 @@ use crate::{Batch, BatchId};
 
 /// A job takes no further batch once it has this many items.
 pub(super) const JOB_SIZE: usize = 256;
+/// The same in a long backlog. It saves 6% a bid, and makes other jobs wait four times as long.
+const LARGE_JOB_SIZE: usize = 4 * JOB_SIZE;
+/// A backlog is long if it has this many items for each worker.
+const LONG_BACKLOG_ITEM_COUNT: usize = 4 * LARGE_JOB_SIZE;
+/// For this long after bids have waited for screening, no job is large or queued behind another.
+const SCREENING_MEMORY: Duration = Duration::from_secs(1);
+/// While they wait, a job starts at this interval, so that receipts never stop.
+const YIELDING_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a batch waits for a full job.
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
 
@@ -62,11 +73,18 @@ pub(super) struct Scheduler {
     decided_item_count: usize,
     cached_bytes: usize,
     running_job_count: usize,
+    last_job_start: Duration,
+    /// The last poll in which a full group of bids waited for a screening job.
+    pub last_screening_wait: Option<Duration>,
     /// The mean number of items in the batches of the last job.
     recent_item_count: Option<usize>,
 }
 
 impl Scheduler {
+    pub fn queued_item_count(&self) -> usize {
+        self.queued_item_count
+    }
+
     /// The number of queued items that have no outcome.
     pub fn undecided_item_count(&self) -> usize {
         self.queued_item_count - self.decided_item_count
@@ -173,20 +191,27 @@ impl Scheduler {
         }
     }
 
-    /// Returns the limit on started jobs. With full ones, each worker has a second, so that it never
-    /// waits for the replica's next poll.
-    fn get_max_job_count(&self, context: &Context) -> usize {
-        context.worker_count()
-            * if self.queued_item_count < JOB_SIZE {
-                1
-            } else {
-                2
+    /// Returns the size of the job that may start now. With full jobs each worker has a second one, so
+    /// that it never waits for the replica's next poll.
+    fn choose_job_size(&self, context: &mut Context) -> Option<usize> {
+        let (now, worker_count) = (context.now.monotonic, context.worker_count());
+        let (jobs_per_worker, job_size) = match self.last_screening_wait {
+            Some(time) if time == now => {
+                let start = self.last_job_start + YIELDING_INTERVAL;
+                let is_due = context.poll_deadline(Timer::Verification, start);
+                (usize::from(is_due), JOB_SIZE)
             }
+            Some(time) if now < time + SCREENING_MEMORY => (1, JOB_SIZE),
+            _ if self.queued_item_count < JOB_SIZE => (1, JOB_SIZE),
+            _ if self.queued_item_count < LONG_BACKLOG_ITEM_COUNT * worker_count => (2, JOB_SIZE),
+            _ => (2, LARGE_JOB_SIZE),
+        };
+        (self.running_job_count < jobs_per_worker * worker_count).then_some(job_size)
     }
 
     pub fn start_jobs(&mut self, context: &mut Context, verifier: &Verifier) {
-        while self.running_job_count < self.get_max_job_count(context)
-            && let Some((first_priority, first)) = self.peek()
+        while let Some((first_priority, first)) = self.peek()
+            && let Some(job_size) = self.choose_job_size(context)
         {
             let kind = first.input.id.kind;
             if !verifier.can_verify(&first.input.id)
@@ -196,7 +221,8 @@ impl Scheduler {
             {
                 return;
             }
-            let inputs = self.take_job_inputs(kind);
+            let inputs = self.take_job_inputs(kind, job_size);
+            self.last_job_start = context.now.monotonic;
             let verifier = verifier.clone();
             let name = match first_priority {
                 Priority::Decided(_) => "verify_backlog",
@@ -210,10 +236,10 @@ impl Scheduler {
 
     /// Takes the next batches of `kind`. Those that an earlier run stored are usually as large as their
     /// neighbours, which may be one bid each.
-    fn take_job_inputs(&mut self, kind: Option<ItemKind>) -> Vec<Input> {
+    fn take_job_inputs(&mut self, kind: Option<ItemKind>, job_size: usize) -> Vec<Input> {
         let guess = self.recent_item_count.map(|count| count.max(1));
         let (mut inputs, mut item_count) = (Vec::new(), 0);
-        while item_count < JOB_SIZE
+        while item_count < job_size
             && let Some((_, queued)) = self.peek()
             && queued.input.id.kind == kind
         {
@@ -320,8 +346,8 @@ mod tests {
             scheduler.undecided_item_count(),
             3 * Batch::ASSUMED_ITEM_COUNT
         );
-        let inputs =
-            [ItemKind::Bid, ItemKind::Claim].map(|kind| scheduler.take_job_inputs(Some(kind)));
+        let inputs = [ItemKind::Bid, ItemKind::Claim]
+            .map(|kind| scheduler.take_job_inputs(Some(kind), JOB_SIZE));
         assert_eq!(
             Vec::from_iter(inputs.iter().flatten().map(|input| input.id)),
             ids
@@ -334,17 +360,44 @@ mod tests {
         let harness = Harness::new(Limits::default(), StoredState::default());
         let (mut scheduler, id) = (Scheduler::default(), create_id(ItemKind::Bid, 0));
         scheduler.add_batch(&harness.replica.context, Input::from_disk(id));
-        assert_eq!(scheduler.take_job_inputs(id.kind).len(), 1);
+        assert_eq!(scheduler.take_job_inputs(id.kind, JOB_SIZE).len(), 1);
         scheduler.set_priority(id, Priority::Decided(1));
         scheduler.close(ItemKind::Bid);
         scheduler.add_batch(&harness.replica.context, Input::from_disk(id));
-        assert!(scheduler.take_job_inputs(id.kind).is_empty());
+        assert!(scheduler.take_job_inputs(id.kind, JOB_SIZE).is_empty());
         let verified = VerifiedBatch {
             id: id.into(),
             items: Vec::new(),
         };
         scheduler.handle_verdicts(vec![(id, Some(verified))]);
         assert!(scheduler.take_verified(&[id]).is_some());
+    }
+
+    #[test]
+    fn verification_yields_to_screening_without_stopping() {
+        let mut harness = Harness::new(Limits::default(), StoredState::default());
+        let (context, mut scheduler) = (&mut harness.replica.context, Scheduler::default());
+        let (start, worker_count) = (context.now.monotonic, context.worker_count());
+        scheduler.queued_item_count = LONG_BACKLOG_ITEM_COUNT * worker_count;
+        scheduler.last_job_start = start;
+        let mut choose_size = |elapsed, is_screening_waiting: bool, running_job_count| {
+            context.now.monotonic = start + elapsed;
+            if is_screening_waiting {
+                scheduler.last_screening_wait = Some(start + elapsed);
+            }
+            scheduler.running_job_count = running_job_count;
+            scheduler.choose_job_size(context)
+        };
+        assert_eq!(choose_size(Duration::ZERO, true, 0), None);
+        assert_eq!(choose_size(YIELDING_INTERVAL, true, 0), Some(JOB_SIZE));
+        assert_eq!(choose_size(SCREENING_MEMORY, false, 0), Some(JOB_SIZE));
+        assert_eq!(choose_size(SCREENING_MEMORY, false, worker_count), None);
+        let later = 2 * SCREENING_MEMORY;
+        assert_eq!(
+            choose_size(later, false, worker_count),
+            Some(LARGE_JOB_SIZE)
+        );
+        assert_eq!(choose_size(later, false, 2 * worker_count), None);
     }
 
     #[test]
@@ -356,7 +409,7 @@ mod tests {
             scheduler.add_batch(&harness.replica.context, input);
         }
         let run_job = |item_count: usize| {
-            let inputs = scheduler.take_job_inputs(kind);
+            let inputs = scheduler.take_job_inputs(kind, JOB_SIZE);
             let verify_batch = |&Input { id, .. }: &Input| {
                 (
                     id,

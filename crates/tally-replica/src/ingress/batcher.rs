@@ -215,6 +215,9 @@ impl Batcher {
     /// Starts the screening jobs that are due, and publishes what cannot wait for one.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
         self.take_due_groups(environment);
+        if self.queue.get_size(false).is_full_group() {
+            (environment.execution).yield_to_screening(environment.context);
+        }
         let is_due = environment.context.now.monotonic >= self.next_group
             || self.queue.get_size(false).is_full_group();
         if self.queue.get_size(false).item_count == 0 {
