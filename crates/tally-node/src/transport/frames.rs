@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io::{self, IoSlice};
-use std::sync::atomic::Ordering;
 
 use bytes::BufMut;
 use tally_replica::{Envelope, Event, Message};
@@ -25,12 +24,10 @@ impl Link {
         mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<Infallible> {
         loop {
-            self.is_writing.store(false, Ordering::Relaxed);
             // A frame of length 0 opens the connection, and is the keepalive afterwards.
             writer.write_all(&[0; 4]).await?;
             writer.flush().await?;
             while let Ok(frames) = timeout(KEEPALIVE_INTERVAL, self.queue.take_frames()).await {
-                self.is_writing.store(true, Ordering::Relaxed);
                 let mut slices: Vec<_> =
                     frames.iter().flat_map(|frame| frame.as_slices()).collect();
                 let mut remaining = &mut slices[..];
@@ -43,7 +40,6 @@ impl Link {
                     self.metrics.sent_bytes.inc_by(byte_count as u64);
                 }
                 writer.flush().await?;
-                self.is_writing.store(false, Ordering::Relaxed);
             }
         }
     }

@@ -4,8 +4,7 @@
 //! the connections by sending its opening frame on it.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,7 +22,7 @@ use tokio_rustls::TlsConnector;
 use super::duplicates::RedundantDials;
 use super::frames::read_opening_frame;
 use super::queue::SendQueue;
-use super::socket::{Stream, wrap_socket};
+use super::socket::{SendProbe, Stream, wrap_socket};
 use super::tls::PeerTls;
 use super::{Channel, HANDSHAKE_TIMEOUT};
 use crate::alarms::Alarms;
@@ -47,8 +46,8 @@ pub(super) struct Link {
     pub address: String,
     pub connector: TlsConnector,
     pub queue: SendQueue,
-    /// Whether frames have left `queue`, and the socket has not taken all of them.
-    pub is_writing: AtomicBool,
+    /// The socket of the connection that is being served.
+    pub probe: Mutex<Weak<SendProbe>>,
     pub tls: Arc<PeerTls>,
     /// Takes the connections that the peer has dialled, and on which it has sent its opening frame.
     pub accepted: mpsc::Sender<Stream>,
@@ -168,6 +167,10 @@ impl Link {
             Channel::Bulk => stream.get_ref().0.get_ref().widen_receive_window(),
             Channel::Control => Ok(()),
         };
+        let probe =
+            (self.channel == Channel::Bulk).then(|| stream.get_ref().0.get_ref().create_probe());
+        let probe = probe.and_then(Result::ok).map(Arc::new);
+        *self.probe.lock() = probe.as_ref().map(Arc::downgrade).unwrap_or_default();
         let (mut reader, writer) = tokio::io::split(stream);
         let read_connection = async {
             widening?;
@@ -183,6 +186,7 @@ impl Link {
             result = read_connection => result,
             result = self.write_frames(writer) => result,
         };
+        drop(probe);
         if self.metrics.is_connected.set(0) == 1 {
             tracing::info!(peer, channel, %error, "lost the connection to a peer");
             self.set_down_since(Some(Instant::now()));

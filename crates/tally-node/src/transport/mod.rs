@@ -16,7 +16,6 @@ mod tls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -126,7 +125,7 @@ impl Transport {
                         .clone(),
                     connector: Arc::new(tls.create_client_config(peer, channel)?).into(),
                     queue: SendQueue::new(channel.send_queue_size()),
-                    is_writing: Default::default(),
+                    probe: Default::default(),
                     tls: tls.clone(),
                     accepted,
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
@@ -200,16 +199,18 @@ impl Transport {
         }
     }
 
-    /// Returns whether most bulk connections wait for their socket, so that no single peer is the cause.
+    /// Returns whether most bulk connections wait for the network, so that no single peer is the cause.
     pub fn is_sending(&self) -> bool {
-        let is_open = |link: &&Arc<Link>| {
-            link.channel == Channel::Bulk && link.metrics.is_connected.get() == 1
-        };
-        let links = self.links.values().filter(is_open);
-        let writing = links
-            .clone()
-            .filter(|link| link.is_writing.load(Ordering::Relaxed));
-        2 * writing.count() > links.count()
+        let probes = Vec::from_iter(
+            self.links
+                .values()
+                .filter_map(|link| link.probe.lock().upgrade()),
+        );
+        2 * probes
+            .iter()
+            .filter(|probe| probe.has_unsent_bytes())
+            .count()
+            > probes.len()
     }
 
     /// Returns the bytes sent to and received from all peers.

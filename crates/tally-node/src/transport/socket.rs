@@ -1,6 +1,7 @@
 //! The layers between TLS and a TCP socket, which save system calls and TCP acknowledgements.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, OwnedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -26,7 +27,35 @@ pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
 /// again by itself, so it is cleared before each read. See `journal/host-costs.md`.
 pub(super) struct DelayedAckSocket(TcpStream);
 
+/// A second descriptor of a connection, through which another thread sees its send queue. It keeps the
+/// connection open.
+pub(super) struct SendProbe(#[cfg_attr(not(target_os = "linux"), expect(dead_code))] OwnedFd);
+
+impl SendProbe {
+    /// Returns whether the kernel holds bytes that the congestion or the receive window keeps back.
+    /// Flow control by credit rarely fills the socket's buffer, so a blocked write would show too little.
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "neither socket2 nor rustix wraps this request")]
+    pub fn has_unsent_bytes(&self) -> bool {
+        use std::os::fd::AsRawFd;
+        let mut count: libc::c_int = 0;
+        // SAFETY: the descriptor is open, and the request writes one `int` to `count`.
+        let status =
+            unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SIOCOUTQNSD as _, &raw mut count) };
+        status == 0 && count > 0
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn has_unsent_bytes(&self) -> bool {
+        false
+    }
+}
+
 impl DelayedAckSocket {
+    pub fn create_probe(&self) -> io::Result<SendProbe> {
+        self.0.as_fd().try_clone_to_owned().map(SendProbe)
+    }
+
     /// Linux starts the receive buffer at 128 KiB and widens it only after it has limited the sender, so
     /// a burst from idle would queue for seconds. Raising `SO_RCVLOWAT` widens it at once, and it stays
     /// wide when that option is reset. `SO_RCVBUF` would end autotuning, and `net.core.rmem_max` often
@@ -109,6 +138,18 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn probe_sees_bytes_that_the_peer_does_not_take() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connection = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let socket = DelayedAckSocket(connection.unwrap());
+        let probe = socket.create_probe().unwrap();
+        socket.0.writable().await.unwrap();
+        assert!(!probe.has_unsent_bytes());
+        while socket.0.try_write(&[0; 1 << 16]).is_ok() {}
+        assert!(probe.has_unsent_bytes());
+    }
 
     #[tokio::test]
     async fn widened_socket_has_a_larger_buffer_and_still_reads_one_byte() {

@@ -39,7 +39,7 @@ define_json! {
         Computing,
         /// A thread could run, but other processes or the hypervisor had the CPUs.
         CpuWait,
-        /// The connections to most peers took no more bytes.
+        /// The connections to most peers had bytes that the network did not take yet.
         Sending,
         /// A write, a sync or a read was in progress.
         Disk,

@@ -290,6 +290,31 @@ impl Evidence<'_> {
         })
     }
 
+    /// A link whose queue is in a router or a proxy leaves its machine idle, but keeps its rate after
+    /// the last upload should have ended.
+    fn find_link_overload(&self) -> Option<Cause> {
+        let measure = |timeline: &Timeline| {
+            let period =
+                self.close_time + MIN_DELAY_MS..self.get_finish_time(timeline, Step::Closing);
+            timeline.measure_full_traffic(self.close_time - LEAD_MS, period)
+        };
+        let all = Vec::from_iter(self.timelines.iter().map(measure));
+        let [duration, peak] =
+            [0, 1].map(|index| get_median(all.iter().map(|values| values[index])));
+        let detail = format!(
+            "the median machine was not saturated, but still exchanged bids for {} after the close, at up to {peak} Mbit/s: the links or the uploads were the limit",
+            format_seconds(duration + MIN_DELAY_MS)
+        );
+        (duration >= MIN_DELAY_MS).then(|| {
+            Cause::new(
+                CauseKind::Overload,
+                duration + MIN_DELAY_MS,
+                Vec::new(),
+                detail,
+            )
+        })
+    }
+
     fn find_slow_decryption(&self) -> Option<Cause> {
         let (duration, detail) = self.measure_saturation(|timeline| {
             self.get_finish_time(timeline, Step::Verifying)
@@ -327,7 +352,7 @@ impl Evidence<'_> {
         let shared = [
             self.find_lost_quorum(),
             self.find_hold(),
-            self.find_overload(),
+            self.find_overload().or_else(|| self.find_link_overload()),
             self.find_slow_decryption(),
         ];
         let lags = self

@@ -147,6 +147,21 @@ fn delay_of_all_machines_is_named_by_its_step() {
 }
 
 #[test]
+fn idle_machines_that_replicate_long_after_the_close_have_overloaded_links() {
+    let list_kinds = |busy_ms: u32| {
+        let mut spans =
+            create_spans(&[&[NORMAL[0], (Closing, Waiting, busy_ms)], &NORMAL[1..]].concat());
+        spans[..2]
+            .iter_mut()
+            .for_each(|span| span.received_mbit_s = 30);
+        let report = Report::new(RoundId(1), 3, &create_timelines(vec![spans; 4]), Vec::new());
+        list_causes(&report)
+    };
+    assert_eq!(list_kinds(8000), [(CauseKind::Overload, 8, Vec::new())]);
+    assert_eq!(list_kinds(400), []);
+}
+
+#[test]
 fn lag_of_one_machine_is_named_by_what_it_did() {
     let catching_up = [(Closing, Down, 2000), (Verifying, Computing, 4000)];
     for (parts, expected) in [

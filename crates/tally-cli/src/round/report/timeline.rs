@@ -26,6 +26,9 @@ pub const FAULT_ACTIVITIES: [Activity; 4] = [
 /// A span is saturated if it is busy for this fraction of its time.
 const SATURATED_FRACTION: f64 = 0.8;
 
+/// Votes and heartbeats alone stay below this rate.
+const MIN_BULK_MBIT_S: f64 = 10.0;
+
 /// Returns the lowest value that `percent` of `values` do not exceed.
 pub fn get_percentile(values: impl IntoIterator<Item = f64>, percent: usize) -> Option<f64> {
     let mut values = Vec::from_iter(values);
@@ -195,6 +198,25 @@ impl Timeline {
             totals.add_span(span, overlap);
         }
         totals
+    }
+
+    /// Returns how long the traffic in `period` was at least half of its peak since `peak_start`, and
+    /// that peak in Mbit/s.
+    pub fn measure_full_traffic(&self, peak_start: f64, period: Period) -> [f64; 2] {
+        let list_rates = |start: f64| {
+            let spans = self.spans.iter().map(move |(own, span)| {
+                let overlap = own.end.min(period.end) - own.start.max(start);
+                (
+                    overlap,
+                    f64::from(span.sent_mbit_s.max(span.received_mbit_s)),
+                )
+            });
+            spans.filter(|(overlap, _)| *overlap > 0.0)
+        };
+        let peak = list_rates(peak_start).fold(0.0, |peak: f64, (_, rate)| peak.max(rate));
+        let full =
+            list_rates(period.start).filter(|(_, rate)| *rate >= (peak / 2.0).max(MIN_BULK_MBIT_S));
+        [full.fold(0.0, |sum, (overlap, _)| sum + overlap), peak]
     }
 
     /// Divides `period` into `count` equal cells, and returns each one's main activity.
