@@ -96,7 +96,7 @@ impl Metrics {
             ),
             result_seconds: add!(
                 "result_seconds",
-                "Time from the close to this node's latest result, or 0 since its start"
+                "Time from the close to this node's latest result, or 0"
             ),
             activity_seconds: add!("activity_seconds", "Time in rounds, by what it went to"),
             stalls: add!("stalls", "Stalls of a part of this node for over a second"),

@@ -70,6 +70,10 @@ fn get_step(status: &NodeStatus, time: Timestamp) -> Option<(Step, Option<Timest
     Some((step, deadline))
 }
 
+fn has_result(step: Step) -> bool {
+    matches!(step, Step::Claiming | Step::Concluding)
+}
+
 /// Returns the present time by the median clock of the live nodes.
 fn get_committee_time(status: &NodeStatus) -> Timestamp {
     let live_peers = status.peers.iter().filter(|peer| peer.is_live);
@@ -261,25 +265,21 @@ impl Sampler {
             step_start,
             samples: Samples::default(),
         });
-        if matches!(step, Step::Claiming | Step::Concluding)
-            && let Some((Step::Closing | Step::Verifying | Step::Decrypting, _)) = previous
-        {
-            self.record_result(time);
+        if has_result(step) && !previous.is_some_and(|(step, _)| has_result(step)) {
+            self.record_result();
         }
     }
 
-    fn record_result(&self, time: Timestamp) {
-        if let Some(status) = &self.status
-            && !status.is_recovering
-            && let Some(close_time) = status.close_time
+    /// The stored spans give the time, since a restart reaches the same result again.
+    fn record_result(&self) {
+        let spans = self.api.timings.read_spans(self.round).unwrap_or_default();
+        if let Some(first) = spans.iter().find(|span| has_result(span.step))
+            && let Some(close_time) = self.status.as_ref().and_then(|status| status.close_time)
         {
-            let after_close_ms = time.0.saturating_sub(close_time.0);
-            self.api
-                .metrics
-                .result_seconds
-                .set(after_close_ms as f64 / 1000.0);
+            let after_close_ms = first.start.0.saturating_sub(close_time.0);
+            (self.api.metrics.result_seconds).set(after_close_ms as f64 / 1000.0);
             tracing::info!(
-                round = status.round.0,
+                round = self.round.0,
                 after_close_ms,
                 "this node has the result"
             );
