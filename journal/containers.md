@@ -52,7 +52,7 @@ Resident MiB, 45 to 75 s after 30,000 bids, one run each. The node had 200 to 24
 | One forced collection on a helper thread | 199, 197 |
 | Ranges from 64 KiB, where the default spares huge pages | 153 |
 | A collection on every long-lived thread | 166, 148. Without huge pages, it took 140 to 114. |
-| Huge pages suspended while idle | MEMORY_RESULTS |
+| Huge pages suspended while idle | 144, 136, 129: 1.2 to 1.4 times that reference |
 
 Two guesses were wrong. Retaining no full pages gained nothing (172). And the memory was not simply stuck: sampled every 3 s, it fell to 126 and then rose
 by 6 MiB every 10 s, because `khugepaged` fills in the returned parts of huge pages. What remains is mostly the untouched part of huge pages that
