@@ -28,21 +28,18 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    /// Returns [`CloseView::admission`] at `time`.
-    pub fn get_admission(&self, time: Timestamp) -> Option<(ItemKind, Duration)> {
-        let end = self.admission_end;
-        (time < end).then(|| (self.deadline.kind, get_interval(time, end)))
-    }
-
-    pub fn get_view(&self, context: &Context) -> CloseView {
+    /// Returns the view, with the admission as it was `age` ago.
+    pub fn get_view(&self, context: &Context, age: Duration) -> CloseView {
         let (time, end) = (context.get_time(), self.admission_end);
         // A clock that is slow by more than `grace` is of no harm until the true deadline.
         let limit = end.max(time + self.grace);
         let ceiling = context.clock.get_ceiling(context.committee(), context.now);
+        let past_time = subtract_duration(time, age);
         CloseView {
-            admission: self.get_admission(time),
+            admission: (past_time < end)
+                .then(|| (self.deadline.kind, get_interval(past_time, end))),
             is_clock_confirmed: ceiling.is_some_and(|ceiling| ceiling <= limit),
-            may_be_past_deadline: time < end && ceiling > Some(end),
+            may_be_past_deadline: past_time < end && ceiling > Some(end + age),
             ..create_collecting_view(context, self.deadline.kind, end + self.grace)
         }
     }

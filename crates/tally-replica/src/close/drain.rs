@@ -64,7 +64,8 @@ impl Drain {
         self.state.is_sealed()
     }
 
-    pub fn get_view(&self, context: &Context, schedule: &Schedule) -> CloseView {
+    /// Returns the view, with the admission as it was `age` ago.
+    pub fn get_view(&self, context: &Context, schedule: &Schedule, age: Duration) -> CloseView {
         CloseView {
             // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
             is_cut_off: self.was_held
@@ -72,7 +73,7 @@ impl Drain {
                     self.state,
                     State::Drained | State::Frozen | State::Sealed { .. }
                 ),
-            ..schedule.get_view(context)
+            ..schedule.get_view(context, age)
         }
     }
 
@@ -135,7 +136,10 @@ impl Drain {
         };
         self.is_suspended = observation.is_awaiting_batch
             && (!log.connectivity.has_quorum
-                || mempool.is_fetching_blocked(context, &self.get_view(context, schedule)));
+                || mempool.is_fetching_blocked(
+                    context,
+                    &self.get_view(context, schedule, Duration::ZERO),
+                ));
         self.arm_timer(context, log, &observation);
     }
 
@@ -179,7 +183,7 @@ impl Drain {
                 && (is_quiet || !log.connectivity.has_quorum)
                 && log.mempool.is_awaiting_batch(
                     context,
-                    &self.get_view(context, schedule),
+                    &self.get_view(context, schedule, Duration::ZERO),
                     self.recent_peers,
                     self.steady_peers,
                 ),

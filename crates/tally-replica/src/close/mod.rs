@@ -38,7 +38,7 @@ pub(crate) use self::meter::UptimeMeter;
 use self::opening::Opening;
 use self::outage::OutageMonitor;
 use self::uptime::Uptime;
-use crate::clock::{get_interval, subtract_duration};
+use crate::clock::get_interval;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::log::Log;
@@ -90,22 +90,15 @@ impl Close {
     }
 
     pub fn get_view(&self, context: &Context) -> CloseView {
-        match (&self.set, self.reported_expiry) {
-            (Some(set), _) => set.drain.get_view(context, &set.schedule),
-            (None, Some(expiry)) => create_collecting_view(context, ItemKind::Bid, expiry),
-            (None, None) => CloseView::default(),
-        }
+        self.get_past_view(context, Duration::ZERO)
     }
 
     /// Returns the view with the admission as it was `age` ago.
     pub fn get_past_view(&self, context: &Context, age: Duration) -> CloseView {
-        let time = subtract_duration(context.get_time(), age);
-        CloseView {
-            admission: self
-                .set
-                .as_ref()
-                .and_then(|set| set.schedule.get_admission(time)),
-            ..self.get_view(context)
+        match (&self.set, self.reported_expiry) {
+            (Some(set), _) => set.drain.get_view(context, &set.schedule, age),
+            (None, Some(expiry)) => create_collecting_view(context, ItemKind::Bid, expiry),
+            (None, None) => CloseView::default(),
         }
     }
 
@@ -170,7 +163,11 @@ impl Close {
             return self.measure_opening(context, environment);
         };
         if let Some(monitor) = &mut set.monitor {
-            let is_serving = is_serving && set.schedule.get_view(context).is_clock_confirmed;
+            let is_serving = is_serving
+                && set
+                    .schedule
+                    .get_view(context, Duration::ZERO)
+                    .is_clock_confirmed;
             let has_sealed = set.drain.has_sealed();
             monitor.update_outage(context, environment, &mut set.meter, is_serving, has_sealed);
             set.drain.was_held |= monitor.outage() == Outage::Confirmed && !ledger.is_released();

@@ -1,9 +1,10 @@
-//! Keeps the submissions that arrive just after a start until peers have confirmed the node's clock
-//! (replication.md, section 5.1). Each is then judged by the monotonic time of its arrival.
+//! Keeps the submissions that arrive before peers have confirmed the node's clock (replication.md,
+//! section 5.1). Each is then judged by the monotonic time of its arrival.
 
+use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
-use tally_protocol::{ItemId, Submission, VerifiedRound};
+use tally_protocol::{Digest, ItemId, ItemKind, Submission, VerifiedRound};
 
 use super::create_unconfirmed_error;
 use super::uncounted::UncountedItems;
@@ -14,6 +15,8 @@ use crate::{Action, Authentication, Request, RequestId};
 
 /// A node whose clock is unconfirmed this long after its start declines submissions at once.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// The bytes of declined submissions from which no further one is kept: about 17,000 bids.
+const MAX_DECLINED_SIZE: usize = 64 << 20;
 
 /// An [`Event::Request`](crate::Event::Request), with the monotonic time at which it was read.
 pub(crate) struct ClientRequest {
@@ -47,10 +50,43 @@ impl ClientRequest {
     }
 }
 
+/// The submissions that were declined for an unconfirmed clock. Their clients may get no other upload
+/// through in time.
+#[derive(Default)]
+struct DeclinedSubmissions {
+    /// Each with the monotonic time of its first arrival, oldest first.
+    queue: VecDeque<(Submission, Duration)>,
+    ids: HashSet<Digest>,
+    size: usize,
+}
+
+impl DeclinedSubmissions {
+    fn keep_submission(&mut self, request: &ClientRequest) {
+        if let Request::Submit(submission) = &request.request
+            && self.size < MAX_DECLINED_SIZE
+            && self.ids.insert(submission.id())
+        {
+            self.size += submission.bytes().len();
+            self.queue.push_back((submission.clone(), request.read_at));
+        }
+    }
+
+    /// Removes the oldest one, if `predicate` holds for its kind and time of arrival.
+    fn pop_submission(
+        &mut self,
+        predicate: impl Fn(ItemKind, Duration) -> bool,
+    ) -> Option<(Submission, Duration)> {
+        let (submission, read_at) = (self.queue)
+            .pop_front_if(|(submission, read_at)| predicate(submission.header().kind, *read_at))?;
+        self.ids.remove(&submission.id());
+        self.size -= submission.bytes().len();
+        Some((submission, read_at))
+    }
+}
+
 pub(crate) struct StartupQueue {
     requests: Vec<ClientRequest>,
-    /// The queued submissions that were declined, since the clock was unconfirmed at `ends_at`.
-    declined: Vec<Submission>,
+    declined: DeclinedSubmissions,
     ends_at: Duration,
 }
 
@@ -58,7 +94,7 @@ impl StartupQueue {
     pub fn new(now: Duration) -> Self {
         Self {
             requests: Vec::new(),
-            declined: Vec::new(),
+            declined: DeclinedSubmissions::default(),
             ends_at: now + CONFIRMATION_TIMEOUT,
         }
     }
@@ -76,11 +112,15 @@ impl StartupQueue {
         uncounted: &mut UncountedItems,
         mut request: ClientRequest,
     ) -> Option<ClientRequest> {
-        if self.is_waiting(view)
+        if (self.is_waiting(view) || !view.is_clock_confirmed)
             && let Request::Submit(submission) = &request.request
             && view.is_admitting(submission.header().kind)
             && round.is_some_and(|round| round.authenticate(submission).is_ok())
         {
+            if !self.is_waiting(view) {
+                self.declined.keep_submission(&request);
+                return Some(request);
+            }
             // A crash or a step of the clock before the wait ends must not make the items `late`.
             request.noted_ids = uncounted.add_declined(&submission.header().item_ids);
             self.requests.push(request);
@@ -89,41 +129,48 @@ impl StartupQueue {
         Some(request)
     }
 
-    /// Keeps the submissions that are about to be declined, and queues them as new arrivals if the node
-    /// can admit them later. Their clients may get no other upload through in time.
-    fn retry_declined(&mut self, view: &CloseView) {
-        for request in self.requests.iter().filter(|_| !view.is_clock_confirmed) {
-            if let Request::Submit(submission) = &request.request {
-                self.declined.push(submission.clone());
-            }
+    /// Keeps the submissions that are about to be declined. Once the clock is confirmed, it queues those for
+    /// which `was_timely` holds, unless their announcements would miss the expiry.
+    fn retry_declined(&mut self, view: &CloseView, was_timely: impl Fn(Duration) -> bool) {
+        let declined = &mut self.declined;
+        while (declined.pop_submission(|kind, _| !view.has_set(kind))).is_some() {}
+        if !view.is_clock_confirmed {
+            return (self.requests.iter()).for_each(|request| declined.keep_submission(request));
         }
-        self.declined
-            .retain(|submission| view.has_set(submission.header().kind));
-        let admissible = self.declined.extract_if(.., |submission| {
-            view.is_clock_confirmed && view.is_admitting(submission.header().kind)
-        });
-        self.requests
-            .extend(admissible.map(|submission| ClientRequest {
+        while let Some((submission, read_at)) =
+            declined.pop_submission(|_, read_at| view.now < view.expiry && was_timely(read_at))
+        {
+            self.requests.push(ClientRequest {
                 id: None,
                 request: Request::Submit(submission),
                 max_wait: Duration::ZERO,
                 reports_lag: false,
-                read_at: view.now,
+                read_at,
                 authentication: None,
                 noted_ids: Vec::new(),
-            }));
+            });
+        }
     }
 
     /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
     /// answered with an error, so that its client tries another node too, and stays queued.
-    pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
+    /// `get_past_view` returns the view at a monotonic time.
+    pub fn take_requests(
+        &mut self,
+        context: &mut Context,
+        view: &CloseView,
+        get_past_view: impl Fn(&Context, Duration) -> CloseView,
+    ) -> Vec<ClientRequest> {
         // Correcting a clock takes one peer more than confirming it. A longer wait for that peer
         // could make a timely bid's announcement miss the expiry.
         if view.is_clock_confirmed && view.may_be_past_deadline {
             self.ends_at = (self.ends_at).min(view.now + context.limits().heartbeat_interval());
         }
         if !self.is_waiting(view) {
-            self.retry_declined(view);
+            self.retry_declined(view, |read_at| {
+                let past = get_past_view(context, read_at);
+                past.admission.is_some() && !past.may_be_past_deadline
+            });
             return std::mem::take(&mut self.requests);
         }
         for request in &mut self.requests {

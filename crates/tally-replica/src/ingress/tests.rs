@@ -523,16 +523,44 @@ fn submission_just_after_a_start_is_judged_by_its_arrival_once_peers_confirm_the
     }
 }
 
+/// The node's own clock is 1,000 s slow. Each case has the true times of the arrival and of the
+/// confirmation, in milliseconds from the close. The grace period is 2 s.
 #[test]
-fn submission_just_after_a_start_is_admitted_after_a_slow_confirmation_unless_it_is_late() {
-    for (time_ms, batch_count) in [(CLOSE_TIME.0 - 100, 1), (CLOSE_TIME.0 + 100, 0)] {
-        let mut entry = EntryNode::start_unconfirmed();
-        entry.submit_valid_bids(0, 0..1);
-        entry.node.advance_time(3_000);
-        entry.receive_heartbeats(2..=14, Timestamp(time_ms));
-        entry.finish_jobs();
-        assert_eq!(entry.take_batches().len(), batch_count);
+fn declined_submission_is_judged_by_its_arrival_if_peers_confirm_the_time_before_the_expiry() {
+    for run_time_ms in [0, 3_000] {
+        for (arrival_ms, confirmation_ms, expected) in [
+            (-3_100, -100, 1),
+            (-2_900, 100, 1),
+            (-600, 1_900, 1),
+            (-600, 2_100, 0),
+            (100, 2_600, 0),
+        ] {
+            let mut entry = EntryNode::start_unconfirmed();
+            entry.node.advance_time(run_time_ms);
+            entry.submit_valid_bids(0, 0..1);
+            entry
+                .node
+                .advance_time((confirmation_ms - arrival_ms) as u64);
+            let time = Timestamp(CLOSE_TIME.0.saturating_add_signed(confirmation_ms));
+            entry.receive_heartbeats(2..=14, time);
+            entry.finish_jobs();
+            let case = (run_time_ms, arrival_ms, confirmation_ms);
+            assert_eq!(entry.take_batches().len(), expected, "{case:?}");
+        }
     }
+}
+
+/// The node's clock is 600 ms slow, which six peers confirm and cannot correct.
+#[test]
+fn declined_submission_is_not_admitted_if_the_confirming_clocks_make_it_late() {
+    let mut entry = EntryNode::start_unconfirmed();
+    entry.node.advance_time(3_000);
+    entry.node.now.wall = Timestamp(CLOSE_TIME.0 - 300);
+    entry.submit_valid_bids(0, 0..1);
+    entry.node.advance_time(100);
+    entry.receive_heartbeats(2..=7, CLOSE_TIME + Duration::from_millis(400));
+    entry.finish_jobs();
+    assert!(entry.take_batches().is_empty());
 }
 
 /// The node's own clock is 1,000 s slow.
@@ -581,20 +609,6 @@ fn known_issue_slightly_slow_clock_admits_a_late_bid_with_too_few_peers() {
     assert!(
         !is_late_bid_admitted(2..=7),
         "known issue: six peers cannot correct a slow clock"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a node drops a bid that it declined for its clock")]
-fn known_issue_bid_at_a_node_that_is_cut_off_since_its_start_needs_another_upload() {
-    let mut entry = EntryNode::start_unconfirmed();
-    entry.node.advance_time(3_000);
-    entry.submit_valid_bids(0, 0..1);
-    entry.receive_heartbeats(2..=14, entry.node.now.wall);
-    entry.finish_jobs();
-    assert!(
-        !entry.take_batches().is_empty(),
-        "known issue: a node drops a bid that it declined for its clock"
     );
 }
 

@@ -78,10 +78,15 @@ impl Shard {
     /// Admits the submissions that have waited for the clock's confirmation, and publishes what is due.
     pub fn publish_submissions(&mut self, context: &mut Context, log: &mut Log) {
         let view = self.close.get_view(context);
-        for mut request in self.startup_queue.take_requests(context, &view) {
-            // Timestamps have whole milliseconds. Rounding down could move the arrival past the deadline.
-            let age_ns = (context.now.monotonic - request.read_at).as_nanos();
-            let age = Duration::from_millis(age_ns.div_ceil(1_000_000) as u64);
+        // Timestamps have whole milliseconds. Rounding down could move an arrival past the deadline.
+        let now = context.now.monotonic;
+        let get_age = |read_at: Duration| {
+            Duration::from_millis((now - read_at).as_nanos().div_ceil(1_000_000) as u64)
+        };
+        let get_past_view =
+            |context: &Context, read_at| self.close.get_past_view(context, get_age(read_at));
+        for mut request in (self.startup_queue).take_requests(context, &view, get_past_view) {
+            let age = get_age(request.read_at);
             request.max_wait = request.max_wait.saturating_sub(age);
             if (self.close.get_past_view(context, age).admission).is_none() {
                 request.handle_expiry(context, &mut self.ingress.uncounted);
