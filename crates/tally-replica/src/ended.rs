@@ -4,13 +4,12 @@
 use std::collections::HashSet;
 
 use bytes::Bytes;
-use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
     Answer, Answers, Committee, ItemId, ItemKind, Reason, Refusal, RefusalScope, RoundId, Signed,
     SigningKey, Submission, VerifiedRound,
 };
 
-use crate::{ArchivePlan, BatchId, BatchSource, StoredOutcomes};
+use crate::{ArchivePlan, BatchId, BatchSource, StoredOutcomes, read_omissions};
 
 /// The items that a node received in time, among which are those that it knows were not late.
 #[derive(Default)]
@@ -26,8 +25,7 @@ impl ReceivedItems {
         omissions: &[Bytes],
     ) -> Self {
         let archived: HashSet<_> = plan.list_batches().into_iter().collect();
-        let lists = (omissions.iter()).filter_map(|bytes| decode_versioned::<Vec<_>>(bytes).ok());
-        let mut items: HashSet<ItemId> = lists.flatten().collect();
+        let mut items = read_omissions(omissions);
         let is_uncounted = |id: &&BatchId| id.kind.is_some() && !archived.contains(id);
         for batch in (batches.iter().filter(is_uncounted)).filter_map(|id| source.read_batch(id)) {
             let submissions = batch.submissions().iter();

@@ -69,6 +69,7 @@ pub use host::{
     Action, Authentication, Directory, Event, Now, Request, RequestId, StoredState, Write,
     get_current_round,
 };
+pub use ingress::read_omissions;
 pub use job::{Job, JobOutput};
 pub use message::{
     Acknowledgement, Deadline, DowntimeReport, Envelope, Heartbeat, Message, MonotonicTime, Offer,

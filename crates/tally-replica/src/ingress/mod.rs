@@ -34,6 +34,7 @@ pub(crate) use self::screening::Screened;
 use self::service::Service;
 pub(crate) use self::startup::{ClientRequest, StartupQueue};
 use self::uncounted::UncountedItems;
+pub use self::uncounted::read_omissions;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::execution::Execution;

@@ -37,7 +37,7 @@ impl ClientRequest {
         let corrected_time = (context.clock).get_corrected_time(context.committee(), context.now);
         // Unless a weak quorum's clocks are ahead, this node's has stepped, which proves nothing.
         match corrected_time > context.now.wall {
-            true => uncounted.remove_declined(&self.noted_ids),
+            true => uncounted.remove_declined(context, &self.noted_ids),
             false => self.decline_request(context),
         }
     }

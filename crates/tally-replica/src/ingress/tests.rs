@@ -565,8 +565,7 @@ fn declined_submission_is_not_admitted_if_the_confirming_clocks_make_it_late() {
 
 /// The node's own clock is 1,000 s slow.
 #[test]
-#[should_panic(expected = "known issue: a restarted node takes a late bid for a timely one")]
-fn known_issue_restart_changes_the_reason_for_a_late_bid() {
+fn restart_keeps_the_reason_for_a_late_bid() {
     let mut entry = EntryNode::start_unconfirmed();
     let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
     let id = submission.header().item_ids[0];
@@ -581,8 +580,7 @@ fn known_issue_restart_changes_the_reason_for_a_late_bid() {
             .shard
             .ingress()
             .uncounted
-            .contains(&id),
-        "known issue: a restarted node takes a late bid for a timely one"
+            .contains(&id)
     );
 }
 

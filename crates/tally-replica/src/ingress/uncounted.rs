@@ -22,6 +22,21 @@ const OMISSION_WRITE_INTERVAL: Duration = Duration::from_millis(200);
 /// Declined items count against no quota, so no further ones are remembered at this many ids.
 const MAX_ITEM_COUNT: usize = 1 << 20;
 
+/// Returns the ids that the `records` of [`Write::Omissions`] list, and do not retract later.
+///
+/// A record is a list of ids. A retraction is an empty list, followed by a list of the retracted ids.
+pub fn read_omissions(records: &[Bytes]) -> HashSet<ItemId> {
+    let mut items = HashSet::new();
+    for bytes in records {
+        if let Ok(ids) = decode_versioned::<Vec<ItemId>>(bytes) {
+            items.extend(ids);
+        } else if let Ok((0, ids)) = decode_versioned::<(u32, Vec<ItemId>)>(bytes) {
+            ids.iter().for_each(|id| _ = items.remove(id));
+        }
+    }
+    items
+}
+
 #[derive(Default)]
 pub(super) struct OmissionLog {
     unwritten_ids: Vec<ItemId>,
@@ -31,6 +46,11 @@ pub(super) struct OmissionLog {
 impl OmissionLog {
     pub fn push(&mut self, id: ItemId) {
         self.unwritten_ids.push(id);
+    }
+
+    fn retract_ids(&mut self, context: &mut Context, ids: &[ItemId]) {
+        self.unwritten_ids.retain(|id| !ids.contains(id));
+        context.write(Write::Omissions(encode_versioned(&(0_u32, ids)).into()));
     }
 
     pub fn flush_omissions(&mut self, context: &mut Context) {
@@ -60,10 +80,7 @@ impl UncountedItems {
 
     /// Takes the `records` that the [`OmissionLog`] of earlier runs wrote.
     pub fn add_omissions(&mut self, records: &[Bytes]) {
-        let lists = records
-            .iter()
-            .filter_map(|bytes| decode_versioned::<Vec<ItemId>>(bytes).ok());
-        self.items.extend(lists.flatten());
+        self.items.extend(read_omissions(records));
     }
 
     /// Notes items that were on time by this node's clock, and were deferred or declined because it was unconfirmed.
@@ -75,9 +92,12 @@ impl UncountedItems {
         new_ids
     }
 
-    /// Undoes [`Self::add_declined`] until the next restart, because the items were late after all.
-    pub fn remove_declined(&mut self, ids: &[ItemId]) {
-        ids.iter().for_each(|id| _ = self.items.remove(id));
+    /// Undoes [`Self::add_declined`], because the items were late after all.
+    pub fn remove_declined(&mut self, context: &mut Context, ids: &[ItemId]) {
+        if !ids.is_empty() {
+            ids.iter().for_each(|id| _ = self.items.remove(id));
+            self.declined_log.retract_ids(context, ids);
+        }
     }
 
     pub fn mark_counted(&mut self, ids: &[BatchId]) {

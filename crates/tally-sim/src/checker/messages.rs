@@ -5,8 +5,10 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, Checkpoint, ItemId, ItemKind, NodeSet, RecordBody, RoundId};
-use tally_replica::{ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write};
+use tally_protocol::{Certificate, Checkpoint, ItemKind, NodeSet, RecordBody, RoundId};
+use tally_replica::{
+    ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write, read_omissions,
+};
 
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_simulated_time};
@@ -106,8 +108,7 @@ impl Checker<'_> {
                 self.get_round_mut(round).plan_writers.insert(node);
             }
             Write::Omissions(bytes) if !observed.host.is_malicious => {
-                let ids: Vec<ItemId> =
-                    decode_versioned(bytes).expect("the record is a list of ids");
+                let ids = read_omissions(std::slice::from_ref(bytes));
                 self.get_round_mut(round).omitted_items.extend(ids);
             }
             Write::Commit(bytes) => {
