@@ -15,7 +15,8 @@ The second test below later showed that the length of the wait was rounded down,
 
 **Cost.** A second check of the signature, in the first 2 s of a run.
 
-**Still open.** After a further restart, and after the end of the round as a model showed on node processes, an overruled bid is refused as `not_recorded_before_close`. A second record could undo the first, but a node that crashes before it hears its peers
-has the same disk whether its clock was right or slow. It gives the reason that does not blame the carrier. The expected failure is `known_issue_restart_changes_the_reason_for_a_late_bid` in `tally-replica`.
+**After a restart** or the end of the round, an overruled bid was still refused as `not_recorded_before_close`, as a model showed on node processes. A second record now retracts the first: `restart_keeps_the_reason_for_a_late_bid`.
+
+**Still open.** A node that crashes before it hears its peers has the same disk whether its clock was right or slow. It gives the reason that does not blame the carrier. So does one that hears them only after the wait.
 
 **Tests.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` and `waiting_bid_stays_late_if_the_clocks_of_peers_overrule_its_node` in the simulator. The fix was not shown on node processes.

@@ -9,7 +9,7 @@
 **Fix.** The node keeps the submissions of those 2 s while the set is open, and takes them as new arrivals once it admits items. So none is admitted after the deadline.
 Later ones are still only answered with "retry", since keeping them would need a budget of memory.
 
-**Test:** `submission_just_after_a_start_is_admitted_after_a_slow_confirmation_unless_it_is_late` in `tally-replica`. It was not run on node processes.
+A [later fix](bug-declined-bid-needs-another-upload.md) keeps them all, and has the test. Neither was run on node processes.
 
 **Seed 1575** shows these symptoms on a build from before the fix, `d2f28fb`: nodes 6 and 7 restart 2.011 s before their peers, and 31 bids are lost.
 With the fix, its minimized scenario keeps every promise with each of the seeds 1575 to 1606.
