@@ -59,6 +59,31 @@ Only carriers' signatures name the coordinators' committee (`Context::round_comm
 A shard's quorum uptime would let a hold expire while the control log is down, when the exchange cannot extend. The control log's uptime since the deadline would end it at once
 for a shard that returns late. So a coordinator counts its own log's time with a quorum, from that log's decision on.
 
+## Measurements
+
+**The refactoring changed no run.** `tally-sim --first-seed 60 --count 400 --print-digests` hashes every message with its time. All 400 digests equal those of release 0.4.0 after each of the three steps: the three parts,
+the three parts of the close, and the ballot with the directives. The last was compared before other changes to admission and decryption were merged.
+
+**Separate logs cost about 0.25 s at the close,** and further shards nothing. These are simulated times for 21 firms, links of 15 to 40 ms, a `grace` of 2 s, and seeds 1 to 3. A firm's machines exchange reports every 50 ms.
+
+| Logs | From the close to | Time |
+|---|---|---|
+| One, shared | The first decryption share | 2.30, 2.38, 2.31 s |
+| The control log and 1 shard | The closed set | 2.61, 2.57, 2.56 s |
+| The control log and 4 shards | The closed set | 2.57, 2.57, 2.57 s |
+
+**The simulator of shards** passes seeds 0 to 1,599. A first run of 1,500 of them ended without any output, on a machine with a load of 200, and the cause is not known. To see whether its checks can fail, a model broke one rule at a time and ran seeds 0 to 59:
+
+| Broken rule | Seeds that fail |
+|---|---|
+| Any shard's seal closes the round | 16 |
+| Coordinators publish no `Hold` | 5 |
+| A shard refuses bids as late once it has sealed | 57 |
+| A shard takes every carrier | 50 |
+| The hold's clock runs twice as fast | 4 |
+| A coordinator ignores relayed decisions | 2 |
+| Suspended blocks are dropped | 0. Only a straggler or a restarted node's bid is suspended. `block_after_the_last_seal_counts_only_after_an_extension` tests that rule. |
+
 ## Remaining steps
 
 Each can land by itself, in this order.
