@@ -31,6 +31,7 @@ macro_rules! define_json {
     )+};
 }
 
+pub mod participation;
 pub mod timings;
 
 define_json! {

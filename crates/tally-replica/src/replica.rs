@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand_core::CryptoRng;
+use tally_protocol::api::participation::Participation;
 use tally_protocol::api::{ApiError, NodeStatus};
 use tally_protocol::{
     Candidate, CarrierIndex, Digest, NodeId, PublishedResult, RecordBody, RecordQuery, RoundId,
@@ -105,6 +106,16 @@ impl Replica {
         query: RecordQuery,
     ) -> Option<Vec<AcceptedItems>> {
         self.shard.list_carrier_batches(&self.log, carrier, query)
+    }
+
+    /// Returns the counts of bids and claims, once this node has the round and has caught up.
+    pub fn count_participation(&self) -> Option<Participation> {
+        let round = self
+            .get_round()
+            .filter(|_| self.log.has_reported_blocks())?;
+        let result = self.get_result();
+        let results = result.as_ref().map(|result| &result.lanes[..]);
+        Some(self.shard.count_participation(round.manifest(), results))
     }
 
     /// Returns the close of bidding, including extensions, until the round has a result.

@@ -6,6 +6,7 @@ mod award_sheet;
 mod contacts;
 mod create;
 mod key;
+mod participation;
 mod proposal;
 mod relist;
 mod revoked;
@@ -23,6 +24,7 @@ use crate::output::Output;
   tally exchange key new
   tally exchange roster enrol requests/
   tally exchange create --lanes lanes.xlsx --close \"2027-03-04 17:00 America/Chicago\" --dry-run
+  tally exchange participation
   tally exchange extend --by 30m
   tally exchange award --wait 25h")]
 pub struct Arguments {
@@ -35,6 +37,7 @@ enum Command {
     Key(key::Arguments),
     Roster(roster::Arguments),
     Create(create::Arguments),
+    Participation(participation::Arguments),
     Award(award::Arguments),
     Extend(amend::ExtendArguments),
     WithdrawLane(withdraw::Arguments),
@@ -50,6 +53,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Roster(arguments) => roster::run(arguments, output),
         Command::Create(arguments) => create::run(arguments, output),
         Command::Release(arguments) => amend::release_round(arguments, output),
+        Command::Participation(arguments) => participation::run(arguments, output),
         Command::Award(arguments) => award::run(arguments, output),
         Command::Extend(arguments) => amend::extend_round(arguments, output),
         Command::WithdrawLane(arguments) => withdraw::run(arguments, output),

@@ -7,6 +7,7 @@ mod chain;
 mod download;
 mod driver;
 mod endpoint;
+mod participation;
 mod pool;
 mod selection;
 mod timings;

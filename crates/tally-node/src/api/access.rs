@@ -63,6 +63,15 @@ impl Api {
         Err(HttpError::new(ErrorCode::BadSignature, message))
     }
 
+    /// Fails unless the exchange signed the request for `uri`, even if the bidder list is public.
+    pub(super) fn authorize_exchange(&self, round: RoundId, uri: &Uri) -> HttpResult<()> {
+        self.check_token(round, uri, Reader::Exchange)
+            .map_err(|cause| {
+                let message = format!("the exchange must sign the request: {cause}");
+                HttpError::new(ErrorCode::BadSignature, message)
+            })
+    }
+
     fn check_token(&self, round: RoundId, uri: &Uri, reader: Reader) -> Result<(), String> {
         let Ok(Query(token)) = Query::<ReadToken>::try_from_uri(uri) else {
             return Err("signer, expiry or signature is missing or malformed".to_owned());

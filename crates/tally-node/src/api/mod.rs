@@ -9,6 +9,7 @@ mod committee;
 mod documents;
 mod ended;
 mod openapi;
+mod participation;
 mod progress;
 mod representation;
 mod requests;
@@ -137,6 +138,10 @@ impl Api {
             .route(
                 "/v1/rounds/{round}/carriers/{key}/submissions",
                 get(carriers::get_submissions),
+            )
+            .route(
+                "/v1/rounds/{round}/participation",
+                get(participation::get_participation),
             )
             .route("/v1/rounds/{round}/ending", get(documents::get_ending))
             .route("/v1/rounds/{round}/claims", get(documents::get_claims))

@@ -34,6 +34,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         documents::get_terms,
         carriers::get_roster_entry,
         carriers::get_submissions,
+        super::participation::get_participation,
         documents::get_result,
         documents::get_overview,
         documents::get_curve,

@@ -4,6 +4,7 @@
 //! [`crate::seam`].
 
 mod ledger;
+mod participation;
 mod requests;
 mod source;
 
