@@ -248,12 +248,16 @@ def print_last_nodes(nodes: list[Machine], start_s: float) -> None:
 def print_generators(generators: list[Machine], windows: dict[str, tuple[float, float]]) -> None:
     rows: list[dict[str, object]] = []
     for machine in generators:
-        idle = {name: machine.get_usage(window)["Idle"] for name, window in windows.items()}
         seconds = range(int(windows["Burst"][0]), 0)
-        idle["Burst's worst second"] = min(
-            machine.get_usage((second, second + 1))["Idle"] for second in seconds
-        )
-        rows.append({"Machine": machine.name, "vCPUs": machine.description["cpu_count"], **idle})
+        usages = [machine.get_usage((second, second + 1)) for second in seconds]
+        row = {
+            "Machine": machine.name,
+            "vCPUs": machine.description["cpu_count"],
+            **{name: machine.get_usage(window)["Idle"] for name, window in windows.items()},
+            "Least in a second of the burst": min(usage["Idle"] for usage in usages),
+            "Most steal in one": max(usage["Steal"] for usage in usages),
+        }
+        rows.append(row)
     print_table("Idle vCPUs of the generators' machines.", rows)
 
 
