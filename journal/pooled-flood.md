@@ -29,3 +29,8 @@ Each was switched off in a throwaway build, for one run:
 
 So the mutex is the cause, and my second guess was wrong for this flood. Each second brought 3 s of work under one lock. The runtime's
 threads all blocked on it, which also delayed the schedule. Separate clients do the same checks, each under its own lock.
+
+## After the fix
+
+`8e403d59` checks answers without the mutex. With the same workload, one pooled generator on 8 vCPUs and 21 nodes on their own machines,
+one run lost no valid bid. The honest p99 was 1.05 s, and the generator's lag 8 ms.
