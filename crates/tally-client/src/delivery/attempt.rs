@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_protocol::NodeId;
 use tally_protocol::api::HEARTBEAT_INTERVAL;
 
-use super::transfer::Context;
+use super::context::Context;
 use crate::RequestId;
 
 /// What a busy node or a lost packet may add to the time of a reply.
@@ -73,7 +73,8 @@ impl Attempt {
         );
         let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
         if self.is_waiting_query() {
-            let check_time = context.state.holder_check.get_check_time(self.node)?;
+            let (check_time, _) =
+                (context.state.last_holder_check).filter(|(_, nodes)| nodes.contains(self.node))?;
             let timeout = round_trip + REPLY_MARGIN + HEARD_MARGIN + health.upload_delay;
             return (record.heard_at < Some(check_time)).then_some(check_time + timeout);
         }

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::NodeSet;
 
-use super::transfer::{Context, Pending};
+use super::context::{Context, Pending};
 use crate::Call;
 
 /// How long before the deadline the checks are, without jitter.
@@ -21,46 +21,44 @@ pub(super) struct HolderCheck {
     deadline: Option<Duration>,
     /// The times of the checks that are left.
     times: Vec<Duration>,
-    /// The time and the nodes of the last check.
-    last_check: Option<(Duration, NodeSet)>,
 }
 
 impl HolderCheck {
-    /// Returns when `node` was checked, if the last check included it.
-    pub fn get_check_time(&self, node: NodeId) -> Option<Duration> {
-        let (time, nodes) = self.last_check?;
-        nodes.contains(node).then_some(time)
-    }
-}
-
-/// Checks `holders` if that is due. The first check leaves time to upload `submission_count` submissions.
-pub(super) fn check_holders(context: &mut Context, holders: NodeSet, submission_count: usize) {
-    let (now, check) = (context.now, &mut context.state.holder_check);
-    let Some(deadline) = (context.state.deadline).filter(|time| now < *time && !holders.is_empty())
-    else {
-        return;
-    };
-    // A watch refines the deadline by milliseconds. Only an extension is worth further checks.
-    if check
-        .deadline
-        .is_none_or(|known| known.abs_diff(deadline) > LAST_LEAD / 2)
-    {
-        let upload_time = context.health.upload_delay * submission_count as u32;
-        let leads = [(FIRST_LEAD, upload_time), (LAST_LEAD, Duration::ZERO)];
-        let draw_time = |(lead, upload_time): (Duration, Duration)| {
-            let latest = deadline.saturating_sub(context.health.add_jitter(lead));
-            Some(latest - upload_time.min(latest.checked_sub(now)? / 2))
+    /// Checks `holders` if that is due. The first check leaves time to upload `submission_count` submissions.
+    pub fn check_holders(
+        &mut self,
+        context: &mut Context,
+        holders: NodeSet,
+        submission_count: usize,
+    ) {
+        let now = context.now;
+        let Some(deadline) =
+            (context.state.deadline).filter(|time| now < *time && !holders.is_empty())
+        else {
+            return;
         };
-        check.times = leads.into_iter().filter_map(draw_time).collect();
-        check.deadline = Some(deadline);
-    }
-    if check.times.extract_if(.., |time| *time <= now).count() > 0 {
-        check.last_check = Some((now, holders));
-        for node in holders.iter() {
-            context.send_request(node, Call::Heartbeats, Pending::HolderCheck);
+        // A watch refines the deadline by milliseconds. Only an extension is worth further checks.
+        if self
+            .deadline
+            .is_none_or(|known| known.abs_diff(deadline) > LAST_LEAD / 2)
+        {
+            let upload_time = context.health.upload_delay * submission_count as u32;
+            let leads = [(FIRST_LEAD, upload_time), (LAST_LEAD, Duration::ZERO)];
+            let draw_time = |(lead, upload_time): (Duration, Duration)| {
+                let latest = deadline.saturating_sub(context.health.add_jitter(lead));
+                Some(latest - upload_time.min(latest.checked_sub(now)? / 2))
+            };
+            self.times = leads.into_iter().filter_map(draw_time).collect();
+            self.deadline = Some(deadline);
         }
-    }
-    if let Some(&time) = context.state.holder_check.times.first() {
-        context.poll_deadline(time);
+        if self.times.extract_if(.., |time| *time <= now).count() > 0 {
+            context.state.last_holder_check = Some((now, holders));
+            for node in holders.iter() {
+                context.send_request(node, Call::Heartbeats, Pending::HolderCheck);
+            }
+        }
+        if let Some(&time) = self.times.first() {
+            context.poll_deadline(time);
+        }
     }
 }

@@ -8,15 +8,15 @@ use std::time::Duration;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{NodeId, NodeSet};
 
-use super::attempt::{Attempt, Purpose};
-use super::submission::{Delivery, POLL_INTERVAL};
-use super::transfer::Context;
+use super::attempt::Attempt;
+use super::context::Context;
+use super::polls::POLL_INTERVAL;
 use crate::Response;
 
 /// How long an entry node may hold a query.
-const MAX_WAIT: Duration = Duration::from_secs(5);
+pub(super) const ENTRY_NODE_WAIT: Duration = Duration::from_secs(5);
 /// How long entry nodes that do not answer are waited for.
-const SILENCE_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(1));
+const SILENCE_TIMEOUT: Duration = ENTRY_NODE_WAIT.saturating_add(Duration::from_secs(1));
 /// How long entry nodes that answer, but have not executed the closed set, are waited for.
 const TOTAL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -63,37 +63,30 @@ impl LateCheck {
             self.entry_nodes.remove(index);
         }
     }
-}
 
-impl Delivery {
-    /// Asks the entry nodes whose reason for a `late` item is not known, once every item has a verdict.
-    /// Returns whether to wait for one of them.
-    pub(super) fn check_late_items(&mut self, context: &mut Context) -> bool {
-        let unheard = (self.tracker).find_unheard_nodes(self.late_check.get_entry_nodes());
-        if self.late_check.started_at.is_none() {
-            // An earlier request can wait for longer than the silence timeout.
-            self.cancel_attempts(context, |_| true);
-        }
-        let idle = unheard.difference(self.get_queried_nodes());
-        let check = &mut self.late_check;
-        let started_at = *check.started_at.get_or_insert(context.now);
+    pub fn has_started(&self) -> bool {
+        self.started_at.is_some()
+    }
+
+    /// Returns which of the `unheard` entry nodes to ask now, or `None` once none is waited for. The
+    /// `queried` ones have a pending request.
+    pub fn take_due_nodes(
+        &mut self,
+        context: &mut Context,
+        unheard: NodeSet,
+        queried: NodeSet,
+    ) -> Option<NodeSet> {
+        let started_at = *self.started_at.get_or_insert(context.now);
         let ends_at =
-            (started_at.max(check.heard_at) + SILENCE_TIMEOUT).min(started_at + TOTAL_TIMEOUT);
+            (started_at.max(self.heard_at) + SILENCE_TIMEOUT).min(started_at + TOTAL_TIMEOUT);
         if unheard.is_empty() || context.poll_deadline(ends_at) {
-            return false;
+            return None;
         }
-        if !idle.is_empty() && context.poll_deadline(check.next_poll_at) {
-            check.next_poll_at = context.now + POLL_INTERVAL;
-            for node in idle.iter() {
-                self.start_query(
-                    context,
-                    node,
-                    Purpose::Poll,
-                    self.tracker.get_late_ids(),
-                    MAX_WAIT,
-                );
-            }
+        let idle = unheard.difference(queried);
+        if idle.is_empty() || !context.poll_deadline(self.next_poll_at) {
+            return Some(NodeSet::default());
         }
-        true
+        self.next_poll_at = context.now + POLL_INTERVAL;
+        Some(idle)
     }
 }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use tally_protocol::api::MAX_PRECEDING_COUNT;
 use tally_protocol::{NodeId, NodeSet};
 
+use super::context::Context;
 use super::submission::Delivery;
-use super::transfer::Context;
 use crate::{RequestId, SUBMISSION_SIZE};
 
 /// The requests take no further submission at this total size. Proxies must pass 48 MiB.
@@ -68,7 +68,7 @@ impl Pipeline {
         let Some(limits) = Limits::compute(context, request_count) else {
             return Vec::new();
         };
-        let get_size = |position: usize| deliveries[indices[position]].submission().bytes().len();
+        let get_size = |position: usize| deliveries[indices[position]].submission.bytes().len();
         let (mut preceding_count, mut size) = (0, 0);
         while preceding_count < MAX_PRECEDING_COUNT.min(indices.len() - 1)
             && size + get_size(preceding_count) < limits.size
@@ -101,7 +101,7 @@ impl Pipeline {
         indices: Vec<usize>,
     ) -> Option<Self> {
         let (last, preceding) = indices.split_last().filter(|(_, rest)| !rest.is_empty())?;
-        let sizes = (preceding.iter()).map(|index| deliveries[*index].submission().bytes().len());
+        let sizes = (preceding.iter()).map(|index| deliveries[*index].submission.bytes().len());
         if !context.state.uplink.has_room_after(sizes.sum()) {
             return None;
         }
@@ -124,7 +124,7 @@ impl Pipeline {
         for index in &indices {
             deliveries[*index].record_upload(context, node);
             deliveries[*index].waits_for_window = true;
-            preceding.push(deliveries[*index].submission().clone());
+            preceding.push(deliveries[*index].submission.clone());
         }
         Some(Self {
             id: deliveries[last_index].start_upload(context, node, preceding),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tally_protocol::api::OutcomesRequest;
 use tally_protocol::{ItemId, NodeId, NodeSet, Submission};
 
-use super::transfer::{Context, Pending};
+use super::context::{Context, Pending};
 use crate::health::MIN_ATTEMPT_INTERVAL;
 use crate::{Call, RequestId};
 

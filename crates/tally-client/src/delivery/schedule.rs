@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::transfer::Context;
+use super::context::Context;
 use crate::health::LONG_ATTEMPT_INTERVAL;
 
 /// Most verdicts take less than this.

@@ -4,129 +4,48 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{
-    CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound,
-};
+use tally_protocol::{CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, VerifiedRound};
 
 use super::attempt::Attempt;
+use super::context::{Context, FINAL_PERIOD, Pending, SharedState};
 use super::downlink::{Downlink, MAX_UNPROVEN_TIME};
-use super::holder_check::{HolderCheck, check_holders};
+use super::holder_check::HolderCheck;
+use super::items::ItemReport;
 use super::pipeline::Pipeline;
 use super::rate_probe::RateProbe;
+use super::report::Report;
 use super::submission::Delivery;
 use super::uplink::Uplink;
-use super::{DeliveryOptions, ItemReport, Report};
 use crate::health::HealthTable;
 use crate::operation::RequestTable;
-use crate::{Call, Command, NodeHealth, Operation, RequestId, Response};
+use crate::{Command, NodeHealth, Operation, RequestId, Response};
 
 /// The submissions, oldest first, that ask other nodes because a verdict is late, or that collect
 /// refusals. A node fetches what it is asked for at once, which a bulk upload must not use to skip the queue.
 const MAX_ASKING_COUNT: usize = 8;
-/// This close to the deadline, all of them ask, and the queued ones are pipelined.
-const FINAL_PERIOD: Duration = Duration::from_secs(3);
-/// The shortest time between two measurements of a node's reply time.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
-/// The deadline shortens no wait below this.
-const MIN_WAIT: Duration = Duration::from_millis(200);
 
-#[derive(Debug)]
-pub(super) enum Pending {
-    /// A request of the delivery with this index.
-    Delivery(usize),
-    /// A heartbeat stream, and when it was requested.
-    Heartbeats(NodeId, Duration),
-    HolderCheck,
-    RateProbe,
-}
-
-/// What the deliveries of a transfer share.
-#[derive(Debug)]
-pub(super) struct SharedState {
-    pub committee: Committee,
-    pub requests: RequestTable<Pending>,
-    pub uplink: Uplink,
-    pub downlink: Downlink,
-    /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
-    measurement: Option<(RequestId, u32)>,
-    pub holder_check: HolderCheck,
-    /// Whether the last node to say anything about it has stopped admitting the items.
-    pub is_closing: bool,
-    /// The silent nodes about which an earlier delivery has a pending query.
-    pub suspected_nodes: NodeSet,
-    pub created_at: Duration,
+/// The parameters of a [`Transfer`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DeliveryOptions {
+    /// How long to try before reporting the remaining items as unknown.
+    pub timeout: Duration,
+    /// When nodes stop admitting these items, on the caller's monotonic clock. It only shortens
+    /// timeouts, and the deadline that a [`Watch`](crate::Watch) of the same client knows replaces it.
     pub deadline: Option<Duration>,
-    clock_offset_ms: Option<i64>,
-    next_wakeup: Option<Duration>,
+    /// The Unix time in milliseconds minus the caller's monotonic time. Without it, or a `Watch`, the
+    /// transfer cannot tell whether a proof of overload is current, and ignores it.
+    pub clock_offset_ms: Option<i64>,
+    /// The node to try first, instead of the client's preferred one.
+    pub first_node: Option<NodeId>,
 }
 
-/// What a delivery acts on.
-pub(super) struct Context<'a> {
-    pub now: Duration,
-    pub health: &'a mut HealthTable,
-    pub state: &'a mut SharedState,
-}
-
-impl Context<'_> {
-    /// Returns whether `time` has come, and otherwise asks to be woken then.
-    pub fn poll_deadline(&mut self, time: Duration) -> bool {
-        if time > self.now {
-            self.state.next_wakeup = self.state.next_wakeup.min(Some(time));
-        }
-        time <= self.now
-    }
-
-    /// Returns the time since the creation of the transfer.
-    pub fn get_age(&self) -> Duration {
-        self.now.saturating_sub(self.state.created_at)
-    }
-
-    /// Returns the time to the deadline, unless that is unknown or has passed.
-    pub fn get_time_left(&self) -> Option<Duration> {
-        self.state.deadline?.checked_sub(self.now)
-    }
-
-    /// Shortens `wait` to half of the time to the deadline, so that another attempt can follow.
-    pub fn limit_wait(&self, wait: Duration) -> Duration {
-        (self.get_time_left()).map_or(wait, |time| wait.min(MIN_WAIT.max(time / 2)))
-    }
-
-    /// Returns until when receipts on the downlink excuse a late response. They never do near the deadline.
-    pub fn get_downlink_time(&self) -> Duration {
-        let deadline = self.state.deadline.filter(|deadline| self.now < *deadline);
-        let limit = deadline.map_or(Duration::MAX, |time| time.saturating_sub(FINAL_PERIOD));
-        self.state.downlink.get_busy_time().min(limit)
-    }
-
-    /// Returns the time on the committee's clocks, if a watch or the caller has given one.
-    pub fn get_wall_time(&self) -> Option<Timestamp> {
-        let offset_ms = self.health.clock_offset_ms.or(self.state.clock_offset_ms)?;
-        Some(Timestamp(
-            (self.now.as_millis() as u64).saturating_add_signed(offset_ms),
-        ))
-    }
-
-    pub fn send_request(&mut self, node: NodeId, call: Call, pending: Pending) -> RequestId {
-        (self.state.requests).send_request(self.now, node, call, pending)
-    }
-
-    /// Opens a heartbeat stream from `node` unless one will last for a while. The request for the next
-    /// one can queue behind a window of uploads. It comes earlier if the uplink needs a measurement.
-    pub fn request_heartbeats(&mut self, node: NodeId) {
-        let can_measure = self.state.uplink.can_measure();
-        let max_age = match can_measure && self.state.uplink.needs_measurement {
-            true => MEASUREMENT_INTERVAL,
-            false => HEARTBEAT_DURATION * 2 / 3,
-        };
-        let is_recent = |pending: &Pending| {
-            matches!(pending, Pending::Heartbeats(other, time)
-                if *other == node && self.now < *time + max_age)
-        };
-        if !self.state.requests.pending.values().any(is_recent) {
-            let id = self.send_request(node, Call::Heartbeats, Pending::Heartbeats(node, self.now));
-            let round_trip_count = self.health.count_round_trips(self.now, node);
-            self.state.measurement = can_measure.then_some((id, round_trip_count));
+impl Default for DeliveryOptions {
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(120),
+            deadline: None,
+            clock_offset_ms: None,
+            first_node: None,
         }
     }
 }
@@ -145,6 +64,7 @@ pub struct Transfer {
     /// Whether one has failed. No further one is started then.
     has_pipeline_failed: bool,
     rate_probe: RateProbe,
+    holder_check: HolderCheck,
     state: SharedState,
     /// The indices of the submission and the item of each verdict that the caller has not taken.
     new_verdicts: Vec<(usize, usize)>,
@@ -180,13 +100,14 @@ impl Transfer {
             admitted_pipelines: Vec::new(),
             has_pipeline_failed: false,
             rate_probe: RateProbe::default(),
+            holder_check: HolderCheck::default(),
             state: SharedState {
                 committee: committee.clone(),
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
                 downlink: Downlink::default(),
                 measurement: None,
-                holder_check: HolderCheck::default(),
+                last_holder_check: None,
                 is_closing: false,
                 suspected_nodes: NodeSet::default(),
                 created_at: now,
@@ -204,7 +125,7 @@ impl Transfer {
     /// duplicate. Otherwise it uploads such a bid until a weak quorum has refused it.
     pub fn set_round(&mut self, round: &Arc<VerifiedRound>) {
         for delivery in &mut self.deliveries {
-            let is_matching = round.id() == delivery.submission().header().round;
+            let is_matching = round.id() == delivery.submission.header().round;
             delivery.tracker.round = is_matching.then(|| Arc::clone(round));
         }
     }
@@ -254,7 +175,7 @@ impl Transfer {
         let header = self
             .deliveries
             .first()
-            .map(|first| first.submission().header());
+            .map(|first| first.submission.header());
         if let Some(((round, kind, time), header)) = health.deadline.zip(header)
             && (round, kind) == (header.round, header.kind)
         {
@@ -283,7 +204,8 @@ impl Transfer {
         let holders =
             (self.active.iter()).map(|index| self.deliveries[*index].get_critical_holders());
         let holders = holders.fold(NodeSet::default(), NodeSet::union);
-        check_holders(context, holders, self.deliveries.len());
+        self.holder_check
+            .check_holders(context, holders, self.deliveries.len());
         for pipeline in &self.pipelines {
             pipeline.cancel_if_useless(context, &mut self.deliveries);
         }
@@ -346,7 +268,7 @@ impl Operation for Transfer {
         self.state.next_wakeup = Some(Duration::MAX);
         self.state.suspected_nodes = NodeSet::default();
         let sizes = (self.list_unsent().into_iter())
-            .map(|index| self.deliveries[index].submission().bytes().len());
+            .map(|index| self.deliveries[index].submission.bytes().len());
         self.state.uplink.queued_size = sizes.sum();
         self.check_nodes(now, health);
         let state = &mut self.state;
@@ -450,7 +372,7 @@ impl Operation for Transfer {
             }
             Some(Pending::HolderCheck) => state.requests.cancel_request(id),
             Some(Pending::RateProbe) => {
-                let submission = self.deliveries[0].submission();
+                let submission = &self.deliveries[0].submission;
                 (self.rate_probe).handle_progress(&mut Context { now, health, state }, submission)
             }
             Some(&Pending::Heartbeats(node, sent_at)) => {
