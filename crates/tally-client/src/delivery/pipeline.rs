@@ -135,6 +135,11 @@ impl Pipeline {
         })
     }
 
+    /// Returns whether it went to `node`, which has sent nothing since.
+    pub fn is_unread_at(&self, context: &Context, node: NodeId) -> bool {
+        self.node == node && context.health.get_record(node).heard_at <= Some(self.sent_at)
+    }
+
     /// Frees the uplink after the deadline, or if an earlier submission has shown that the node lags,
     /// declines or censors.
     pub fn cancel_if_useless(&self, context: &mut Context, deliveries: &mut [Delivery]) {

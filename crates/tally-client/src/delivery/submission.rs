@@ -153,6 +153,12 @@ impl Delivery {
         }
     }
 
+    /// Makes it unsent again, since its upload has reached no node.
+    pub fn reset_upload(&mut self, context: &mut Context) {
+        self.cancel_attempts(context, |_| true);
+        (self.may_be_held, self.waits_for_window, self.has_started) = (false, false, false);
+    }
+
     pub fn into_report(self) -> Report {
         Report {
             items: self.tracker.into_items(),

@@ -220,6 +220,44 @@ impl Transfer {
         });
     }
 
+    /// Moves the uploads behind delivery `index` from `silent_node` to `target`, which has said that it
+    /// lacks that one. None of them needs a query of its own.
+    fn leave_silent_node(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        index: usize,
+        (silent_node, target): (NodeId, NodeId),
+    ) {
+        let state = &mut self.state;
+        let context = &mut Context { now, health, state };
+        self.pipelines.retain(|pipeline| {
+            if let ([preceding_index], true) = (
+                &pipeline.preceding_indices[..],
+                pipeline.last_index == index,
+            ) {
+                self.deliveries[*preceding_index].target = Some(target);
+            }
+            if pipeline.last_index <= index || !pipeline.is_unread_at(context, silent_node) {
+                return true;
+            }
+            self.active.retain(|other| *other != pipeline.last_index);
+            for other in pipeline
+                .preceding_indices
+                .iter()
+                .chain([&pipeline.last_index])
+            {
+                self.deliveries[*other].reset_upload(context);
+                self.queued.push_back(*other);
+            }
+            false
+        });
+        self.queued.make_contiguous().sort_unstable();
+        for delivery in &mut self.deliveries[index + 1..] {
+            delivery.redirect_upload(silent_node, target);
+        }
+    }
+
     fn requeue_failed_pipelines(&mut self) {
         self.pipelines.retain(|pipeline| {
             let is_in_flight = self.state.uplink.has_flight(pipeline.id);
@@ -425,19 +463,7 @@ impl Operation for Transfer {
             return;
         };
         if let Some(silent_node) = attempt.entry_node.filter(|_| !had_target) {
-            for delivery in &mut self.deliveries[index + 1..] {
-                delivery.redirect_upload(silent_node, target);
-            }
-            // One submission is as soon copied as asked for.
-            for pipeline in self
-                .pipelines
-                .iter()
-                .filter(|pipeline| pipeline.last_index == index)
-            {
-                if let [preceding_index] = pipeline.preceding_indices[..] {
-                    self.deliveries[preceding_index].target = Some(target);
-                }
-            }
+            self.leave_silent_node(now, health, index, (silent_node, target));
         }
         // The earlier transfer went in order, so it is unlikely to have sent those after a missing one.
         if was_resuming {

@@ -9,6 +9,7 @@ use tally_protocol::NodeId;
 use tally_protocol::api::{ApiError, ErrorCode};
 
 use crate::fixture::{create_offline_committee, create_submission};
+use crate::link::{Queueing, Uplink};
 use crate::model::{Fault, Scenario, ms};
 
 const CARRIER_COUNT: usize = 100;
@@ -102,4 +103,28 @@ fn quota_of_one_carrier_does_not_delay_another_in_a_shared_client() {
         transfer.handle_response(ms(0), &health, id, Response::Error(error));
     }
     assert!(find_upload(&mut create_transfer(1, None)).is_some());
+}
+
+/// Each upload could end 1 s before the close.
+#[test]
+fn long_upload_to_a_paused_node_is_pipelined_again_at_a_busy_one() {
+    for (bid_count, kbit_per_second, close_ms) in
+        [(280, 4_200, 2_800), (230, 5_700, 2_100), (60, 2_500, 1_650)]
+    {
+        for queueing in [Queueing::FirstInFirstOut, Queueing::Fair] {
+            let mut scenario = Scenario::new(40, ms(0)).with_fault(Fault::Paused, 5, ms(0));
+            (scenario.is_client_shared, scenario.bid_count) = (false, bid_count);
+            scenario.uplink = Some(Uplink {
+                kbit_per_second,
+                queueing,
+            });
+            scenario.read_delay = ms(200);
+            (scenario.close, scenario.options.deadline) = (ms(close_ms), Some(ms(close_ms)));
+            assert_eq!(
+                scenario.run().count_items(None),
+                40 * bid_count,
+                "{queueing:?}"
+            );
+        }
+    }
 }
