@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tally_client::{RoundStatus, SavedItem, SubmitOptions, Verdict};
+use tally_client::{Client, Report, RoundStatus, SavedItem, SubmitOptions, Verdict};
 use tally_protocol::{ItemKind, LaneIndex, Submission, Timestamp};
 
 use super::session::{Carrier, Session};
@@ -39,6 +39,17 @@ impl Default for SendOptions {
     }
 }
 
+impl SendOptions {
+    fn create_submit_options(&self, session: &Session, carrier: &Carrier) -> SubmitOptions {
+        SubmitOptions {
+            timeout: self.timeout,
+            round: Some(session.round.clone()),
+            carrier_index: Some(carrier.index),
+            ..SubmitOptions::default()
+        }
+    }
+}
+
 /// Applies `prove` to `inputs` on all cores, and keeps their order.
 pub fn prove_in_parallel<T: Sync, U: Send>(
     inputs: &[T],
@@ -62,6 +73,69 @@ pub fn prove_in_parallel<T: Sync, U: Send>(
     Ok(outputs)
 }
 
+/// Submissions that the saved book has as sent, so that they may leave.
+pub struct Delivery {
+    kind: ItemKind,
+    submissions: Vec<Submission>,
+    options: SubmitOptions,
+}
+
+impl Delivery {
+    /// Signs the book's items of this `kind` that have no verdict, and saves the book.
+    pub fn release_items(
+        session: &Session,
+        carrier: &mut Carrier,
+        kind: ItemKind,
+        deadline: Option<Timestamp>,
+        options: &SendOptions,
+    ) -> anyhow::Result<Option<Self>> {
+        let options = SubmitOptions {
+            deadline,
+            is_resent: carrier.book.has_undecided_items(kind),
+            ..options.create_submit_options(session, carrier)
+        };
+        let submissions = (carrier.book).release_submissions(&session.round, &carrier.key, kind)?;
+        // Nothing may leave before the bytes and their secrets are on disk.
+        session.save_book(carrier)?;
+        Ok((!submissions.is_empty()).then_some(Self {
+            kind,
+            submissions,
+            options,
+        }))
+    }
+
+    /// Does [`Self::release_items`] for only the items that were sent before, on the selected lanes.
+    pub fn resume_items(
+        session: &Session,
+        carrier: &mut Carrier,
+        kind: ItemKind,
+        is_lane_selected: impl Fn(LaneIndex) -> bool,
+        options: &SendOptions,
+    ) -> anyhow::Result<Option<Self>> {
+        let is_selected = |lane, item: &SavedItem| item.is_sent() && is_lane_selected(lane);
+        let submissions =
+            (carrier.book).sign_undecided_items(&session.round, &carrier.key, kind, is_selected)?;
+        if submissions.is_empty() {
+            return Ok(None);
+        }
+        session.save_book(carrier)?;
+        let options = SubmitOptions {
+            is_resent: true,
+            ..options.create_submit_options(session, carrier)
+        };
+        Ok(Some(Self {
+            kind,
+            submissions,
+            options,
+        }))
+    }
+
+    /// Sends the submissions, and returns what [`save_verdicts`] takes.
+    pub async fn send_submissions(self, client: &Client, on_verdict: impl Fn()) -> Vec<Report> {
+        (client.submit_with_progress(self.submissions, self.options, |_, _, _| on_verdict())).await
+    }
+}
+
 /// Sends the book's items of this `kind` that have no verdict, and saves the verdicts.
 pub fn send_items(
     session: &Session,
@@ -71,17 +145,10 @@ pub fn send_items(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let is_resent = carrier.book.has_undecided_items(kind);
-    let submissions = carrier
-        .book
-        .release_submissions(&session.round, &carrier.key, kind)?;
-    let options = SubmitOptions {
-        timeout: options.timeout,
-        deadline,
-        is_resent,
-        ..SubmitOptions::default()
-    };
-    deliver_submissions(session, carrier, kind, submissions, options, output)
+    let delivery = Delivery::release_items(session, carrier, kind, deadline, options)?;
+    delivery.map_or(Ok(()), |delivery| {
+        run_delivery(session, carrier, delivery, output)
+    })
 }
 
 /// Like [`send_items`], but only for the items that were sent before.
@@ -105,52 +172,38 @@ pub fn resend_lanes(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let is_selected = |lane, item: &SavedItem| item.is_sent() && lanes.contains(&lane);
-    let submissions =
-        (carrier.book).sign_undecided_items(&session.round, &carrier.key, kind, is_selected)?;
-    if submissions.is_empty() {
-        return Ok(());
-    }
-    let options = SubmitOptions {
-        timeout: options.timeout,
-        is_resent: true,
-        ..SubmitOptions::default()
-    };
-    deliver_submissions(session, carrier, kind, submissions, options, output)
+    let is_selected = |lane| lanes.contains(&lane);
+    let delivery = Delivery::resume_items(session, carrier, kind, is_selected, options)?;
+    delivery.map_or(Ok(()), |delivery| {
+        run_delivery(session, carrier, delivery, output)
+    })
 }
 
-/// Sends `submissions`, which the book has signed, and saves the verdicts.
-fn deliver_submissions(
+/// Sends `delivery` with a display of its progress, and saves the verdicts.
+fn run_delivery(
     session: &Session,
     carrier: &mut Carrier,
-    kind: ItemKind,
-    submissions: Vec<Submission>,
-    mut options: SubmitOptions,
+    delivery: Delivery,
     output: &Output,
 ) -> anyhow::Result<()> {
-    // Nothing may leave before the bytes and their secrets are on disk.
-    session.save_book(carrier)?;
-    if submissions.is_empty() {
-        return Ok(());
-    }
-
+    let Delivery {
+        kind,
+        ref submissions,
+        ref options,
+    } = delivery;
     let item_count: usize = submissions
         .iter()
         .map(|submission| submission.items().len())
         .sum();
-    options.round = Some(session.round.clone());
-    options.carrier_index = Some(carrier.index);
     // The watcher also tells the transfer the deadline, with any extension and on the committee's clocks.
     let watch_delay = match session.status {
         None if options.deadline.is_some() => Duration::ZERO,
         _ => HOLD_CHECK_DELAY.min(options.timeout / 2),
     };
     let answered_count = AtomicU64::new(0);
-    let transfer = session
-        .client
-        .submit_with_progress(submissions, options, |_, _, _| {
-            answered_count.fetch_add(1, Ordering::Relaxed);
-        });
+    let transfer = delivery.send_submissions(&session.client, || {
+        answered_count.fetch_add(1, Ordering::Relaxed);
+    });
     let show_progress = async {
         let progress = output.start_progress("Sending");
         loop {
@@ -182,7 +235,17 @@ fn deliver_submissions(
             reports = show_progress, if !session.is_watched => reports,
         }
     });
+    save_verdicts(session, carrier, kind, &reports, output)
+}
 
+/// Adds the verdicts of a [`Delivery`] of this `kind` to the book, and saves it.
+pub fn save_verdicts(
+    session: &Session,
+    carrier: &mut Carrier,
+    kind: ItemKind,
+    reports: &[Report],
+    output: &Output,
+) -> anyhow::Result<()> {
     for item in reports.iter().flat_map(|report| &report.items) {
         carrier.book.record_verdict(&session.round, kind, item);
     }

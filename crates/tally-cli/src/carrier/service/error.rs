@@ -23,7 +23,7 @@ pub enum ErrorCode {
 }
 
 /// Why a request or a step of the service has failed.
-#[derive(Clone, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 pub struct ServiceError {
     pub code: ErrorCode,
     pub message: String,

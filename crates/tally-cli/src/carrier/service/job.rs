@@ -3,15 +3,17 @@
 //! Each step reads what to do from the carrier's directory, so it also continues after a restart.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use tally_client::Report;
 use tally_protocol::{ItemKind, Timestamp, VerifiedRound};
 use tokio::sync::{Mutex, Notify};
 
 use super::Service;
-use super::error::ErrorCode;
+use super::error::{ErrorCode, ServiceError};
 use super::events::Payload;
 use super::registry::ServedCarrier;
 use super::round::{Progress, ServedRound, Stage};
@@ -20,7 +22,7 @@ use crate::carrier::awards::check_awards;
 use crate::carrier::claim::{ClaimOptions, declare_saved_bids};
 use crate::carrier::confirmed::{BookChanges, encrypt_unsent_bids};
 use crate::carrier::retry::draw_retry_interval;
-use crate::carrier::send::{SendOptions, resend_items, send_items};
+use crate::carrier::send::{Delivery, SendOptions, save_verdicts};
 use crate::carrier::session::{Carrier, Session};
 use crate::carrier::status::{STOLEN_KEY_ADVICE, VerdictSummary};
 use crate::carrier::submit::summarize_bids;
@@ -30,6 +32,20 @@ use crate::lane_errors::{LaneError, LaneErrors};
 /// The limits of the interval between attempts while a deadline runs, and afterwards.
 const URGENT_RETRY_INTERVALS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(4);
 const RETRY_INTERVALS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(300);
+
+/// The steps that run at once. They reuse their threads, which are costly to start: `journal/carrier-service.md`.
+pub const STEP_PERMIT_COUNT: usize = 64;
+/// A step that takes longer goes on without its permit, so that slow carriers cannot block the others.
+const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A carrier's locked state while its bids are sent.
+struct Sending {
+    session: Session,
+    carrier: Carrier,
+    delivery: Option<Delivery>,
+    /// The time of the scheduled bids, unless `delivery` has them.
+    send_time: Option<Timestamp>,
+}
 
 pub struct Job {
     service: Arc<Service>,
@@ -65,6 +81,14 @@ impl Job {
         (["bids", "schedule"].iter()).any(|extension| carrier.directory.has_file(round, extension))
     }
 
+    /// Returns the carrier's session, unless it has no bids.
+    fn create_session(&self) -> Option<Session> {
+        Self::has_work(&self.carrier, self.round.get_terms()).then(|| {
+            self.round
+                .create_session(&self.service, &self.carrier.directory)
+        })
+    }
+
     fn append_event(&self, payload: Payload) -> anyhow::Result<()> {
         (self.round.events).append_event(Some(&self.carrier.carrier_id), payload)
     }
@@ -78,47 +102,97 @@ impl Job {
         self.append_event(Payload::Bids(summary))
     }
 
-    /// Sends the scheduled bids if it is time, and otherwise returns that time. It also resends the
-    /// bids that have no verdict.
-    fn send_bids(
-        &self,
-        session: &Session,
-        close_time: Timestamp,
-    ) -> anyhow::Result<Option<Timestamp>> {
-        let (directory, output) = (&session.directory, &self.carrier.output);
+    /// Locks the carrier's state, and releases the scheduled bids if it is time. Bids without a verdict
+    /// are released again in any case.
+    fn start_sending(&self, close_time: Timestamp) -> anyhow::Result<Option<Sending>> {
+        let Some(session) = self.create_session() else {
+            return Ok(None);
+        };
         let (mut carrier, options) = (session.lock_carrier()?, SendOptions::default());
+        let schedule =
+            (session.directory).read_schedule(&session.round, carrier.key.public_key())?;
         let mut send_time = None;
-        if let Some(schedule) = directory.read_schedule(&session.round, carrier.key.public_key())? {
+        if let Some(schedule) = schedule {
             send_time = Some(schedule.send_time.get_time(close_time));
+            let changes = encrypt_unsent_bids(
+                &session,
+                &mut carrier,
+                schedule.offers,
+                &self.carrier.output,
+            )?;
             // The book lacks the schedule's offers only after a crash between the two writes.
-            if encrypt_unsent_bids(session, &mut carrier, schedule.offers, output)?
-                != BookChanges::default()
-            {
+            if changes != BookChanges::default() {
                 session.save_book(&carrier)?;
             }
         }
-        let now = self.service.view.borrow().clock.get_time();
-        if send_time.take_if(|time| *time <= now).is_some() {
-            send_items(
-                session,
-                &mut carrier,
-                ItemKind::Bid,
-                Some(close_time),
-                &options,
-                output,
-            )?;
-            directory.remove_schedule(&session.round)?;
+        let (now, kind) = (self.service.view.borrow().clock.get_time(), ItemKind::Bid);
+        let delivery = if send_time.take_if(|time| *time <= now).is_some() {
+            let delivery =
+                Delivery::release_items(&session, &mut carrier, kind, Some(close_time), &options)?;
+            session.directory.remove_schedule(&session.round)?;
+            delivery
         } else {
-            resend_items(session, &mut carrier, ItemKind::Bid, &options, output)?;
+            Delivery::resume_items(&session, &mut carrier, kind, |_| true, &options)?
+        };
+        Ok(Some(Sending {
+            session,
+            carrier,
+            delivery,
+            send_time,
+        }))
+    }
+
+    /// Saves and reports the verdicts of `reports`, and returns the time of the bids that are still unsent.
+    fn finish_sending(
+        &self,
+        sending: Sending,
+        reports: &[Report],
+    ) -> anyhow::Result<Option<Timestamp>> {
+        let Sending {
+            session,
+            mut carrier,
+            send_time,
+            ..
+        } = sending;
+        let output = &self.carrier.output;
+        if !reports.is_empty() {
+            save_verdicts(&session, &mut carrier, ItemKind::Bid, reports, output)?;
         }
         if carrier.book.has_duplicates() {
-            self.append_event(Payload::Bids(summarize_bids(session, &mut carrier, output)))?;
+            self.append_event(Payload::Bids(summarize_bids(
+                &session,
+                &mut carrier,
+                output,
+            )))?;
         }
-        self.report_bids(session, &carrier)?;
+        self.report_bids(&session, &carrier)?;
         match carrier.book.has_undecided_items(ItemKind::Bid) {
             true => Err(create_unavailable_error("some bids have no answer")),
             false => Ok(send_time),
         }
+    }
+
+    /// All carriers may send at the same time, so the wait for the verdicts takes no thread.
+    async fn send_bids(
+        self: &Arc<Self>,
+        close_time: Timestamp,
+    ) -> Result<Option<Timestamp>, ServiceError> {
+        let Some(mut sending) = self
+            .run_queued(move |job| job.start_sending(close_time))
+            .await?
+        else {
+            return Ok(None);
+        };
+        let reports = match sending.delivery.take() {
+            Some(delivery) => {
+                delivery
+                    .send_submissions(&sending.session.client, || ())
+                    .await
+            }
+            None => Vec::new(),
+        };
+        self.run_queued(move |job| job.finish_sending(sending, &reports))
+            .await
     }
 
     /// Reports and removes a schedule whose time has passed while the service could not send.
@@ -178,51 +252,59 @@ impl Job {
         }
     }
 
-    /// Does what is due at `progress`, and returns the time of the next step if it has one.
-    fn run_step(&self, progress: Progress) -> anyhow::Result<Option<Timestamp>> {
-        let session = self
-            .round
-            .create_session(&self.service, &self.carrier.directory);
-        if progress.stage == Stage::Cancelled || !Self::has_work(&self.carrier, &session.round) {
-            return Ok(None);
-        }
-        if progress.stage <= Stage::Closing {
-            return self.send_bids(&session, progress.close_time);
-        }
+    /// Does what is due at a `stage` after the close.
+    fn run_later_step(&self, stage: Stage) -> anyhow::Result<()> {
+        let Some(session) = self.create_session() else {
+            return Ok(());
+        };
         self.report_missed_schedule(&session)?;
-        match progress.stage {
-            Stage::Claiming => self.claim_bids(&session)?,
-            Stage::Awarded => self.report_awards(&session)?,
-            _ => {}
+        match stage {
+            Stage::Claiming => self.claim_bids(&session),
+            Stage::Awarded => self.report_awards(&session),
+            _ => Ok(()),
         }
-        Ok(None)
     }
 
-    /// Does [`Self::run_step`], and reports its error unless that has the code `last_code`.
-    async fn try_step(
+    /// Runs `step` on a thread, after the steps that other jobs have queued before.
+    async fn run_queued<T: Send + 'static>(
         self: &Arc<Self>,
-        progress: Progress,
+        step: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        let (permit, job) = (self.service.step_permits.acquire().await, self.clone());
+        let mut result = pin!(self.service.run_blocking(move |_| step(&job)));
+        if let Ok(result) = tokio::time::timeout(PERMIT_TIMEOUT, &mut result).await {
+            return result;
+        }
+        drop(permit);
+        result.await
+    }
+
+    /// Does what is due at `progress`, and returns the time of the next step if it has one. It reports an
+    /// error unless that has the code `last_code`.
+    async fn run_step(
+        self: &Arc<Self>,
+        Progress { stage, close_time }: Progress,
         last_code: Option<ErrorCode>,
     ) -> Result<Option<Timestamp>, ErrorCode> {
-        let (_guard, job) = (self.lock.lock().await, self.clone());
-        let error = match self
-            .service
-            .run_blocking(move |_| job.run_step(progress))
-            .await
-        {
+        let _guard = self.lock.lock().await;
+        let result = match stage {
+            Stage::Bidding | Stage::Closing => self.send_bids(close_time).await,
+            Stage::Cancelled => Ok(None),
+            _ => (self.run_queued(move |job| job.run_later_step(stage)).await).map(|()| None),
+        };
+        let error = match result {
             Ok(send_time) => return Ok(send_time),
             Err(error) => error,
         };
-        let (code, job) = (error.code, self.clone());
+        let code = error.code;
         if last_code != Some(code) {
-            let report_error = move |_: &_| {
-                let result = job.append_event(Payload::Error(error.clone()));
-                job.carrier
-                    .output
-                    .print_message(&format!("Warning: {}", error.message));
+            let report_error = move |job: &Self| {
+                let message = format!("Warning: {}.", error.message);
+                let result = job.append_event(Payload::Error(error));
+                job.carrier.output.print_message(&message);
                 result
             };
-            _ = self.service.run_blocking(report_error).await;
+            _ = self.run_queued(report_error).await;
         }
         Err(code)
     }
@@ -236,7 +318,7 @@ impl Job {
             let Some(progress) = *receiver.borrow_and_update() else {
                 return;
             };
-            let result = self.try_step(progress, failure.map(|(code, _)| code)).await;
+            let result = self.run_step(progress, failure.map(|(code, _)| code)).await;
             if progress.stage >= Stage::Awarded && matches!(result, Ok(_) | Err(ErrorCode::Failed))
             {
                 return;

@@ -1,8 +1,8 @@
 //! `tally carrier serve`: bids and claims for many carriers, behind a local JSON API.
 //!
 //! One thread follows the committee (`monitor`), and one follows each unfinished round (`round`). Each
-//! carrier has a `job` in each round that it bids in. A job runs the steps of the commands, on a thread of
-//! its own and under the lock of the carrier's directory, so a slow or failing carrier delays no other.
+//! carrier has a `job` in each round that it bids in. A job runs the steps of the commands, under the lock
+//! of the carrier's directory. A step that blocks has a thread to itself, so a slow or failing carrier delays no other.
 //!
 //! All state is on disk before it is acknowledged or sent, and every step can be repeated. So the
 //! service has no shutdown procedure. See `journal/carrier-service.md`.
@@ -36,7 +36,7 @@ use getrandom::rand_core::Rng;
 use tally_client::{Client, ClientError, Profile};
 use tally_protocol::RoundId;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::error::ServiceError;
 use self::monitor::CommitteeView;
@@ -83,6 +83,7 @@ struct Service {
     registry: Registry,
     view: watch::Sender<CommitteeView>,
     rounds: Mutex<HashMap<RoundId, Arc<ServedRound>>>,
+    step_permits: Semaphore,
     output: Output,
 }
 
@@ -194,7 +195,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let client = Client::with_profile(committee.load()?, Profile::Pooled)?;
     #[cfg(unix)]
     raise_descriptor_limit();
-    // Each job's thread would fault in huge pages of its own: 4 MB instead of 1 MB for each carrier.
+    // Each step's thread would fault in huge pages of its own: 4 MB instead of 1 MB.
     tally_os::suspend_huge_pages(true);
     let (mut builder, carriers_path) = (DirBuilder::new(), path.join("carriers"));
     #[cfg(unix)]
@@ -220,6 +221,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         registry: Registry::open(carriers_path, output_of_service)?,
         view: watch::Sender::default(),
         rounds: Mutex::default(),
+        step_permits: Semaphore::new(job::STEP_PERMIT_COUNT),
         output: output_of_service,
     });
     monitor::start(service.clone(), committee)?;
