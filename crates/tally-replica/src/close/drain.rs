@@ -1,9 +1,10 @@
 //! Drains the announced batches of one deadline, gets the certified ones ordered, and publishes this
 //! node's seal (replication.md, section 5.2). [`State`] has the transitions.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::{NodeSet, RecordBody};
+use tally_protocol::{NodeId, NodeSet, RecordBody};
 
 use super::Environment;
 use super::deadline::Schedule;
@@ -32,6 +33,8 @@ pub(super) struct Drain {
     /// The peers that have been live since a grace period before the deadline, if only for a moment.
     /// Their clients had no time to use another node, so the drain waits for them to return.
     recent_peers: NodeSet,
+    /// The last reading of `clock` during the drain at which each peer was live.
+    last_live: BTreeMap<NodeId, Duration>,
     /// Whether an outage has held this set.
     pub was_held: bool,
     /// The batches that must be ordered before this node's seal.
@@ -52,6 +55,7 @@ impl Drain {
             connected_since: None,
             steady_peers: NodeSet::default(),
             recent_peers: NodeSet::default(),
+            last_live: BTreeMap::new(),
             was_held: false,
             frozen_batches: Vec::new(),
             may_list_again: false,
@@ -156,6 +160,25 @@ impl Drain {
             false if !log.connectivity.has_quorum && log.is_ready() => context.peers(),
             false => self.recent_peers.union(live),
         };
+        if matches!(self.state, State::Draining { .. }) {
+            (self.last_live).extend(live.iter().map(|peer| (peer, self.clock.now)));
+        }
+    }
+
+    /// Returns the peers that have been silent for `max_drain` of the drain. The deliveries of other peers
+    /// prolong the drain, and must not prolong the wait for these.
+    fn find_abandoned_peers(&self, context: &Context) -> NodeSet {
+        let State::Draining { start: Some(start) } = self.state else {
+            return NodeSet::default();
+        };
+        let is_abandoned = |peer: &NodeId| {
+            let silent_since = self
+                .last_live
+                .get(peer)
+                .map_or(start, |time| start.max(*time));
+            self.clock.now >= silent_since + self.timing.max_drain
+        };
+        context.peers().iter().filter(is_abandoned).collect()
     }
 
     fn observe(
@@ -165,7 +188,7 @@ impl Drain {
         schedule: &Schedule,
         is_final: bool,
     ) -> Observation {
-        let clock = &self.clock;
+        let (clock, abandoned) = (&self.clock, self.find_abandoned_peers(context));
         // The search takes time in proportion to the backlog, so it waits until it can matter.
         let is_quiet = clock.now >= clock.last_timely_sync.reading + self.timing.quiet_period;
         Observation {
@@ -178,7 +201,7 @@ impl Drain {
             last_certification: clock.last_certification.reading,
             last_quorum_delivery: Some(clock.last_quorum_delivery.reading),
             connected_since: self.connected_since,
-            may_have_unordered_batch: log.mempool.has_unordered(schedule.deadline.kind),
+            may_have_unordered_batch: log.mempool.has_unordered(schedule.deadline.kind, abandoned),
             is_awaiting_batch: matches!(self.state, State::Draining { .. })
                 && (is_quiet || !log.connectivity.has_quorum)
                 && log.mempool.is_awaiting_batch(
@@ -186,6 +209,7 @@ impl Drain {
                     &self.get_view(context, schedule, Duration::ZERO),
                     self.recent_peers,
                     self.steady_peers,
+                    abandoned,
                 ),
             was_held: ledger.outage() == Outage::Confirmed,
             is_released: is_final,

@@ -338,7 +338,7 @@ fn drain_waits_for_a_batch_that_this_node_has_yet_to_acknowledge() {
     let (context, mempool) = (&mut replica.context, &mut replica.log.mempool);
     mempool.handle_batch(context, &view, &replica.log.peers, NodeId(2), batch);
     let peers = (2..=7).map(NodeId).collect();
-    assert!(mempool.is_awaiting_batch(context, &view, peers, peers));
+    assert!(mempool.is_awaiting_batch(context, &view, peers, peers, Default::default()));
 }
 
 /// Returns a node that has caught up, `lead_ms` before the close.

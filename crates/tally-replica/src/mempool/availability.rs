@@ -34,6 +34,11 @@ struct Unordered {
 }
 
 impl Unordered {
+    fn is_abandoned(&self, abandoned: NodeSet) -> bool {
+        self.origin.is_some_and(|origin| abandoned.contains(origin))
+            && self.certificate.signers().difference(abandoned).is_empty()
+    }
+
     fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
         view.is_timely(id, self.announced_at) || self.was_timely && view.is_collecting(id)
     }
@@ -194,11 +199,17 @@ impl Availability {
         is_empty
     }
 
-    /// Returns whether a batch of `kind` is stored or acknowledged, and not ordered.
-    pub(super) fn has_unordered(&self, kind: ItemKind) -> bool {
+    /// Returns whether a batch of `kind` is stored or acknowledged, not ordered, and not abandoned.
+    pub(super) fn has_unordered(&self, kind: ItemKind, abandoned: NodeSet) -> bool {
         let (kind, digest) = (Some(kind), Digest([0; 32]));
-        let first = self.unordered.range(BatchId { kind, digest }..).next();
-        first.is_some_and(|(id, _)| id.kind == kind)
+        (self.unordered.range(BatchId { kind, digest }..))
+            .take_while(|(id, _)| id.kind == kind)
+            .any(|(_, entry)| !entry.is_abandoned(abandoned))
+    }
+
+    /// Returns whether only the `abandoned` peers have acknowledged or announced batch `id`.
+    pub(super) fn is_abandoned(&self, id: &BatchId, abandoned: NodeSet) -> bool {
+        (self.unordered.get(id)).is_some_and(|entry| entry.is_abandoned(abandoned))
     }
 
     /// Iterates over the unordered batches of submissions that are in time, with their acknowledgers.

@@ -172,19 +172,22 @@ impl Mempool {
         now.saturating_sub(self.acknowledger.get_oldest_sync_time().unwrap_or(now))
     }
 
-    /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet.
-    pub fn has_unordered(&self, kind: ItemKind) -> bool {
-        self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
+    /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet. One that
+    /// only the `abandoned` peers have does not count.
+    pub fn has_unordered(&self, kind: ItemKind, abandoned: NodeSet) -> bool {
+        self.availability.has_unordered(kind, abandoned) || self.dropped_kind == Some(kind)
     }
 
     /// Returns whether a timely batch of submissions is still in transit: from one of the `senders`
     /// to this node, or from this node to the `steady` peers that it needs for a weak certificate.
+    /// One that only the `abandoned` peers have is not.
     pub fn is_awaiting_batch(
         &self,
         context: &Context,
         view: &CloseView,
         senders: NodeSet,
         steady: NodeSet,
+        abandoned: NodeSet,
     ) -> bool {
         let weak_quorum = context.committee().weak_quorum();
         // This node's own acknowledgement follows only the sync of a batch that has just arrived.
@@ -192,6 +195,7 @@ impl Mempool {
         (self.availability.iterate_timely(view)).any(|(id, holders)| {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
+                false if self.availability.is_abandoned(id, abandoned) => false,
                 // An id has no holder after a restart, or while its origin waits for a sync.
                 false => holders.is_empty() || !holders.intersection(senders).is_empty(),
             }

@@ -125,6 +125,56 @@ fn drain_waits_for_the_backlog_of_one_origin() {
     );
 }
 
+/// Node 4 stops with batches that it has announced and sent to nobody, while the others' backlog needs
+/// over ten grace periods.
+#[test]
+fn backlog_does_not_prolong_the_wait_for_a_stopped_node() {
+    let mut scenario = add_carriers(Scenario::new(5, 4, 3), 8, 2_000);
+    scenario.grace_ms = 1_000;
+    let links = Fault::LimitedBandwidth {
+        nodes: scenario.nodes(),
+        bytes_per_second: 26_000,
+        buffer_ms: 100,
+    };
+    let split = Fault::BulkPartition(select_nodes([1]));
+    let scenario = scenario
+        .with_fault(Close.offset_by(0), end_at(Shares), links)
+        .with_fault(Close.offset_by(-2_000), FaultEnd::After(2_000), split)
+        .with_fault(
+            Close.offset_by(-2_000),
+            FaultEnd::After(2_000),
+            Fault::BulkPartition(select_nodes([4])),
+        )
+        .with_outage(
+            Close.offset_by(0),
+            [(select_nodes([4]), Shares.offset_by(0))],
+        );
+    let report = run_to_result(&scenario);
+    let drain_time = Duration::from_millis(get_interval_ms(&report, Close, Shares) as u64);
+    let backlog_time = report.max_replication_delay;
+    assert!(report.counted_bid_count < report.admitted_bid_count);
+    assert!(backlog_time > Duration::from_secs(10), "{backlog_time:?}");
+    assert!(
+        drain_time < backlog_time + Duration::from_secs(3),
+        "{drain_time:?}, {backlog_time:?}"
+    );
+}
+
+/// Node 1 holds the only copies of a backlog. It stops late in the drain, and returns within ten grace periods.
+#[test]
+fn node_that_stops_during_the_drain_is_awaited_from_then_on() {
+    let scenario = create_backlog().with_outage(
+        Close.offset_by(7_000),
+        [(select_nodes([1]), Close.offset_by(14_000))],
+    );
+    let report = run_to_result(&scenario);
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+    assert!(
+        get_interval_ms(&report, Close, Shares) > 14_000,
+        "{report:?}"
+    );
+}
+
 #[test]
 fn pause_of_all_nodes_does_not_use_up_the_drain() {
     let pause = Fault::Pause(select_nodes(1..=4));
