@@ -22,7 +22,7 @@ pub(super) fn get_primary_combiner(combiners: NodeSet, index: usize) -> Option<N
 /// Returns the time that a combiner gets. `creation_time` is how long this node took to create its
 /// share sets, which grows with the round and with the load as combining does.
 pub(super) fn get_combiner_timeout(creation_time: Duration, round_trip: Duration) -> Duration {
-    (creation_time + 4 * round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    (2 * creation_time + 4 * round_trip).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
 }
 
 pub(super) struct Schedule {

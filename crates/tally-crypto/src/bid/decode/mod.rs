@@ -170,9 +170,12 @@ impl Decoder {
     }
 
     /// Builds the table that a round of `bid_count` bids is expected to need, so that the first lanes
-    /// do not wait for it. With skewed lanes, a round takes a few giant steps for each bid.
+    /// do not wait for it. That is the largest one from 262,144 bids on.
     pub fn prepare_table(&self, bid_count: u64) {
-        (self.giant_step_count).fetch_max(bid_count.saturating_mul(4), Ordering::Relaxed);
+        let fits = |size: &u64| *size <= bid_count.saturating_mul(8);
+        // A higher count would bring the next table forward, into the decoding.
+        let step_count = TABLE_SIZES.into_iter().rfind(fits).unwrap_or(0);
+        (self.giant_step_count).fetch_max(step_count, Ordering::Relaxed);
         self.get_table();
     }
 
@@ -194,5 +197,19 @@ impl fmt::Debug for Decoder {
             .debug_struct("Decoder")
             .field("layout", &self.layout)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prepared_table_does_not_bring_the_next_one_forward() {
+        let decoder = Decoder::new(BidLayout::new(256, 4, 40_000).unwrap());
+        decoder.prepare_table(4_000);
+        let are_built = decoder.tables.each_ref().map(|table| table.get().is_some());
+        assert_eq!(are_built, [false, true, false, false, false]);
+        assert_eq!(decoder.giant_step_count.into_inner(), TABLE_SIZES[1]);
     }
 }
