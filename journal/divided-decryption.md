@@ -1,5 +1,7 @@
 # Dividing the decryption among the nodes
 
+[One combiner for each chunk](one-exchange-decryption.md) has since replaced this design.
+
 ## Problem
 
 The result came 7.9 s after the close, and 12.1 s with 7 nodes dead. The targets are 5 and 7 s. Every node verified and combined 14
