@@ -28,7 +28,8 @@ Seven nodes with threshold 5 shared three cores, in a debug build, on a machine 
 | 15,000 bids in 2 s | 7.0 s | Overload: saturated for 6.6 s, mostly waiting for a CPU |
 | Node 5 at niceness 8 on one core with two busy loops | 2.6 s, and 26.8 s on node 5 | Slow machine: node 5 waited for a CPU for 32.9 s, and the median for 9.5 s |
 
-The third also listed an overload of 1.4 s, which the machine's other work caused. The command took 0.04 to 0.06 s, and 0.2 s at round trips of 30 to 80 ms.
+The third also listed an overload of 1.4 s, which the machine's other work caused. A second run of each named the same first cause, and so did one of 21 nodes with 8 killed.
+The command took 0.04 to 0.1 s, and 0.2 s at round trips of 30 to 80 ms.
 
 ## Wrong guesses
 
@@ -37,6 +38,7 @@ The third also listed an overload of 1.4 s, which the machine's other work cause
   also recognises replication that keeps its rate after the close. It then named the links, at 30 Mbit/s.
 - **The median node's downtime shows a lost quorum.** A rolling restart would then be one. The report counts the working nodes at each instant.
 - **The last machine to have the result is the slow one.** If the quorum needs it, all have the result together. So a lag in any earlier phase counts.
+- **A late machine that is no busier than the others was waiting.** In an overload all are saturated, the others with the next phase. Its own activity during the lag now counts.
 
 ## Not covered
 

@@ -87,6 +87,7 @@ pub fn explain_lag(timelines: &[Timeline], own: &Timeline, start: f64, lag: Peri
         sum_each(timelines, |_| period.clone()),
         own.sum_spans(period.clone()),
     );
+    let lag_totals = own.sum_spans(lag);
     let get_typical = |get_value: &dyn Fn(&Totals) -> f64| get_median(all.iter().map(get_value));
     let get_excess = |activities: &[Activity]| {
         totals.sum_activities(activities) - get_typical(&|totals| totals.sum_activities(activities))
@@ -113,7 +114,9 @@ pub fn explain_lag(timelines: &[Timeline], own: &Timeline, start: f64, lag: Peri
         && get_excess(&FAULT_ACTIVITIES) >= get_excess(&[Activity::CpuWait])
     {
         (CauseKind::Fault, find_excess(FAULT_ACTIVITIES).1)
-    } else if get_excess(&BUSY_ACTIVITIES) >= lag_ms / 2.0 {
+    } else if get_excess(&BUSY_ACTIVITIES).max(lag_totals.sum_activities(&BUSY_ACTIVITIES))
+        >= lag_ms / 2.0
+    {
         let get_traffic = |totals: &Totals| totals.sent_kbit + totals.received_kbit;
         let (cpu_time, typical_cpu_time) =
             (totals.get_cpu_time(), get_typical(&Totals::get_cpu_time));
@@ -139,7 +142,7 @@ pub fn explain_lag(timelines: &[Timeline], own: &Timeline, start: f64, lag: Peri
             false => (CauseKind::SlowMachine, detail),
         }
     } else {
-        let reason = find_largest(own.sum_spans(lag).waits).map(|(reason, _)| reason);
+        let reason = find_largest(lag_totals.waits).map(|(reason, _)| reason);
         let detail = format!("waiting for {}", reason.as_deref().unwrap_or("its peers"));
         (CauseKind::WaitingForOthers, detail)
     };

@@ -179,6 +179,17 @@ fn lag_of_one_machine_is_named_by_what_it_did() {
 }
 
 #[test]
+fn busy_machine_is_not_called_waiting_because_the_others_are_as_busy() {
+    let others = insert_parts(&[(Verifying, CpuWait, 2000), (Decrypting, CpuWait, 6000)]);
+    let own = insert_parts(&[(Verifying, CpuWait, 8000)]);
+    let causes = list_causes(&analyse(&[&others, &others, &others, &own]));
+    assert!(
+        causes.contains(&(CauseKind::SlowMachine, 6, vec![4])),
+        "{causes:?}"
+    );
+}
+
+#[test]
 fn slow_machine_that_the_quorum_needs_is_named() {
     let waiting = insert_parts(&[(Decrypting, Waiting, 6000)]);
     let report = analyse(&[
