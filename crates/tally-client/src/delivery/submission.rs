@@ -153,6 +153,18 @@ impl Delivery {
         }
     }
 
+    /// Returns the silent node of its last upload, while it awaits another node's answer about that.
+    pub fn find_suspected_node(&self, context: &Context) -> Option<NodeId> {
+        let node = self
+            .attempts
+            .iter()
+            .rfind(|attempt| attempt.is_upload())?
+            .node;
+        let is_awaited =
+            |attempt: &Attempt| attempt.entry_node == Some(node) && !attempt.is_stalled(context);
+        (self.holder.is_none() && self.attempts.iter().any(is_awaited)).then_some(node)
+    }
+
     /// Makes it unsent again, since its upload has reached no node.
     pub fn reset_upload(&mut self, context: &mut Context) {
         self.cancel_attempts(context, |_| true);
@@ -196,7 +208,17 @@ impl Delivery {
         if get_excluded(self).union(refusing) == context.health.committee.nodes() {
             (self.tried, self.uploaded) = (self.rejecting, self.rejecting);
         }
-        let node = (context.health).choose_node(context.now, get_excluded(self).union(refusing))?;
+        let excluded = get_excluded(self).union(refusing);
+        let mut node = context.health.choose_node(context.now, excluded)?;
+        // Queries restart the turns, so a faulty node could otherwise get every upload.
+        let is_unused = |node: &NodeId| {
+            context.health.is_connected(context.now, *node)
+                && !excluded.contains(*node)
+                && self.uploads.iter().all(|upload| upload.node != *node)
+        };
+        if is_upload && self.uploads.iter().any(|upload| upload.node == node) {
+            node = (context.health.committee.nodes().iter().find(is_unused)).unwrap_or(node);
+        }
         if !context.poll_deadline(context.health.get_record(node).retry_at) {
             return None;
         }

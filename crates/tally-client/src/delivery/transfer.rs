@@ -16,13 +16,15 @@ use super::rate_probe::RateProbe;
 use super::report::Report;
 use super::submission::Delivery;
 use super::uplink::Uplink;
-use crate::health::HealthTable;
+use crate::health::{HealthTable, Ticket};
 use crate::operation::RequestTable;
-use crate::{Command, NodeHealth, Operation, RequestId, Response};
+use crate::{Command, NodeHealth, Operation, Profile, RequestId, Response};
 
 /// The submissions, oldest first, that ask other nodes because a verdict is late, or that collect
 /// refusals. A node fetches what it is asked for at once, which a bulk upload must not use to skip the queue.
 const MAX_ASKING_COUNT: usize = 8;
+/// How often a transfer checks whether the earlier ones still need the uplink.
+const YIELD_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The parameters of a [`Transfer`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +73,8 @@ pub struct Transfer {
     /// The same for `late`, whose reason an entry node can correct until the delivery ends.
     late_verdicts: Vec<(usize, usize)>,
     ends_at: Duration,
+    /// Its position among the transfers of a [`Profile::Carrier`].
+    ticket: Option<Ticket>,
 }
 
 impl Transfer {
@@ -118,6 +122,7 @@ impl Transfer {
             new_verdicts: Vec::new(),
             late_verdicts: Vec::new(),
             ends_at: now.saturating_add(options.timeout),
+            ticket: None,
         }
     }
 
@@ -187,6 +192,27 @@ impl Transfer {
     fn list_unsent(&self) -> Vec<usize> {
         let indices = self.active.iter().chain(&self.queued).copied();
         Vec::from_iter(indices.filter(|index| self.deliveries[*index].is_unsent()))
+    }
+
+    fn update_queued_size(&mut self) {
+        let sizes = (self.list_unsent().into_iter())
+            .map(|index| self.deliveries[index].submission.bytes().len());
+        self.state.uplink.queued_size = sizes.sum();
+    }
+
+    /// Closes the window while an earlier transfer of the carrier needs the uplink, until the deadline.
+    fn yield_uplink(&mut self, now: Duration, health: &mut HealthTable) {
+        if health.profile == Profile::Carrier {
+            let (queue, state) = (&mut health.upload_queue, &mut self.state);
+            let ticket = *self.ticket.get_or_insert_with(|| queue.create_ticket());
+            state.uplink.is_yielding = state.uplink.queued_size > 0
+                && state.deadline.is_none_or(|deadline| now < deadline)
+                && queue.has_earlier_lease(now, ticket);
+            if state.uplink.is_yielding {
+                state.next_wakeup = Some(now + YIELD_INTERVAL);
+                self.ends_at = now.saturating_add(self.options.timeout);
+            }
+        }
     }
 
     /// Leaves a slow entry node, checks the holders, cancels useless pipelines, and resumes the
@@ -305,9 +331,8 @@ impl Operation for Transfer {
         self.update_deadline(health);
         self.state.next_wakeup = Some(Duration::MAX);
         self.state.suspected_nodes = NodeSet::default();
-        let sizes = (self.list_unsent().into_iter())
-            .map(|index| self.deliveries[index].submission.bytes().len());
-        self.state.uplink.queued_size = sizes.sum();
+        self.update_queued_size();
+        self.yield_uplink(now, health);
         self.check_nodes(now, health);
         let state = &mut self.state;
         let context = &mut Context { now, health, state };
@@ -323,7 +348,7 @@ impl Operation for Transfer {
         loop {
             if position == self.active.len() && !has_timed_out {
                 self.requeue_failed_pipelines();
-                if is_final && !self.state.is_closing {
+                if is_final && !self.state.is_closing && !self.state.uplink.is_yielding {
                     self.start_pipelines(now, health, rank > 0);
                 }
             }
@@ -358,8 +383,9 @@ impl Operation for Transfer {
             let may_ask =
                 may_ask && (rank == 0 || is_final || !delivery.was_delivered_earlier(context));
             if !has_timed_out && delivery.send_requests(context, may_ask) {
-                let suspects = (delivery.attempts.iter()).filter_map(|attempt| attempt.entry_node);
-                suspects.for_each(|node| _ = context.state.suspected_nodes.insert(node));
+                if let Some(node) = delivery.find_suspected_node(context) {
+                    context.state.suspected_nodes.insert(node);
+                }
                 position += 1;
                 rank += usize::from(!delivery.tracker.is_complete());
             } else {
@@ -387,7 +413,14 @@ impl Operation for Transfer {
         self.state.requests.cancel_requests(
             |pending| matches!(pending, Pending::Heartbeats(node, _) if !uploading.contains(*node)),
         );
-        self.state.next_wakeup.take_if(|_| self.active.is_empty());
+        let is_finished =
+            self.active.is_empty() && (has_timed_out || !self.state.uplink.is_yielding);
+        if let Some(ticket) = self.ticket {
+            self.update_queued_size();
+            let needs_uplink = !is_finished && self.state.uplink.is_needed();
+            health.upload_queue.update_lease(now, ticket, needs_uplink);
+        }
+        self.state.next_wakeup.take_if(|_| is_finished);
         self.state.requests.take_commands()
     }
 

@@ -80,6 +80,8 @@ pub(super) struct Uplink {
     pub needs_measurement: bool,
     /// The bytes of the submissions that wait for the window.
     pub queued_size: usize,
+    /// Whether an earlier transfer of the carrier needs the uplink, which closes the window.
+    pub is_yielding: bool,
 }
 
 impl Uplink {
@@ -101,6 +103,7 @@ impl Uplink {
             has_delayed_reply: false,
             needs_measurement: false,
             queued_size: 0,
+            is_yielding: false,
         }
     }
 
@@ -110,7 +113,12 @@ impl Uplink {
 
     /// Returns whether an upload could start after `size` more bytes.
     pub fn has_room_after(&self, size: usize) -> bool {
-        self.get_flight_size() + size < self.window
+        self.get_flight_size() + size < self.window && !self.is_yielding
+    }
+
+    /// Returns whether an upload of a later transfer would delay more than one window of this one's.
+    pub fn is_needed(&self) -> bool {
+        (self.is_yielding || !self.flights.is_empty()) && self.get_remaining_size() > self.window
     }
 
     /// Returns whether the node of the last upload is known to have no proxy. Its status can follow that upload.

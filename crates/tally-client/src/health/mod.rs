@@ -6,6 +6,7 @@
 //! a status says does not.
 
 mod budget;
+mod upload_queue;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -18,6 +19,8 @@ use tally_protocol::{Committee, ItemKind, NodeId, NodeSet, RoundId};
 pub(crate) use self::budget::{
     Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL,
 };
+pub(crate) use self::upload_queue::Ticket;
+use self::upload_queue::UploadQueue;
 use crate::{Call, Request, Response};
 
 /// The round trip that is assumed before the first response.
@@ -88,6 +91,7 @@ impl NodeHealth {
             budget: Budget::default(),
             has_timed_out: false,
             upload_delay: Duration::ZERO,
+            upload_queue: UploadQueue::default(),
             deadline: None,
             clock_offset_ms: None,
         }))
@@ -161,6 +165,7 @@ pub(crate) struct HealthTable {
     has_timed_out: bool,
     /// How long a submission occupies the uplink. Small requests can be delayed as much.
     pub upload_delay: Duration,
+    pub upload_queue: UploadQueue,
     /// When nodes stop admitting which items, if a [`Watch`](crate::Watch) knows that.
     pub deadline: Option<(RoundId, ItemKind, Duration)>,
     /// The committee's time in milliseconds minus the monotonic time, if a `Watch` knows that.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tally_client::{
     Call, Command, DeliveryOptions, NodeHealth, Operation, Profile, Response, Transfer,
 };
-use tally_protocol::NodeId;
 use tally_protocol::api::{ApiError, ErrorCode};
+use tally_protocol::{NodeId, Reason};
 
 use crate::fixture::{create_offline_committee, create_submission};
 use crate::link::{Queueing, Uplink};
@@ -14,6 +14,13 @@ use crate::model::{Fault, Scenario, ms};
 
 const CARRIER_COUNT: usize = 100;
 const BID_COUNT: usize = 20;
+
+fn create_uplink(kbit_per_second: u32) -> Uplink {
+    Uplink {
+        kbit_per_second,
+        queueing: Queueing::Fair,
+    }
+}
 
 /// Returns carriers that each send two submissions, from `start_time` on, 2 to 2.5 s before the close.
 fn create_burst(start_time: Duration) -> Scenario {
@@ -127,4 +134,41 @@ fn long_upload_to_a_paused_node_is_pipelined_again_at_a_busy_one() {
             );
         }
     }
+}
+
+/// The first submission is stored, and has no verdict before the close. Its other query stays pending.
+#[test]
+fn node_that_pauses_between_two_submissions_loses_neither() {
+    let mut scenario = Scenario::new(100, ms(200)).with_fault(Fault::Paused, 7, ms(400));
+    (scenario.is_client_shared, scenario.bid_count) = (false, BID_COUNT);
+    scenario.uplink = Some(create_uplink(2_400));
+    (scenario.commit_delay, scenario.options.first_node) = (ms(10_000), Some(NodeId(1)));
+    (scenario.close, scenario.options.deadline) = (ms(4_000), Some(ms(4_000)));
+    assert_eq!(scenario.run().count_items(None), 100 * BID_COUNT);
+}
+
+/// The uplink carries the first transfer by 1 s before the close, but not all three.
+#[test]
+fn later_transfers_of_a_carrier_do_not_make_an_earlier_one_late() {
+    let mut scenario = Scenario::new(3, ms(1_500));
+    (scenario.shared_profile, scenario.bid_count) = (Profile::Carrier, 200);
+    scenario.uplink = Some(create_uplink(1_000));
+    (scenario.close, scenario.options.deadline) = (ms(6_500), Some(ms(6_500)));
+    let run = scenario.run();
+    let first_items = run
+        .reports
+        .iter()
+        .flat_map(|report| &report.items)
+        .take(200);
+    assert_eq!(
+        first_items
+            .filter(|item| item.verdict.receipt().is_some())
+            .count(),
+        200
+    );
+    assert!(run.count_items(None) >= 220, "{}", run.count_items(None));
+    assert_eq!(
+        run.count_items(None) + run.count_items(Some(Reason::Late)),
+        600
+    );
 }

@@ -105,6 +105,8 @@ pub struct Scenario {
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
     /// downloaded the round from one node, and near the close has the connections of [`WARM_UP_LEAD`].
     pub is_client_shared: bool,
+    /// The profile of that one client.
+    pub shared_profile: Profile,
     /// The first `faulty_count` nodes have `fault`.
     pub fault: Fault,
     pub faulty_count: u8,
@@ -132,6 +134,7 @@ impl Scenario {
             frame_count: 1,
             delivered_count: 0,
             is_client_shared: true,
+            shared_profile: Profile::Pooled,
             fault: Fault::Killed,
             faulty_count: 0,
             fault_at: Duration::ZERO,
@@ -155,7 +158,7 @@ impl Scenario {
     pub fn run(self) -> Run {
         let committee = create_offline_committee();
         let (client_count, profile) = match self.is_client_shared {
-            true => (1, Profile::Pooled),
+            true => (1, self.shared_profile),
             false => (self.start_times.len(), Profile::Carrier),
         };
         let create_client = |seed| {
