@@ -93,6 +93,7 @@ served the check, and both verifiers accepted that archive.
 - **The first rotation of backups** gave all 17 chunks of a dead primary to one node, if exactly 16 nodes were live.
 - **The first timeout,** which was the time to create the sets plus four round trips, or about 0.8 s. Backups repeated 11 of 24 chunks on the 2-vCPU machines. It now counts that time twice.
 - **Preparing the table by adding the expected giant steps.** A round of 400,000 bids then got the second largest table, and built the largest in the middle of its decoding.
+- **Preparing the check only on idle workers.** A node that finished its verification after the result had every share set by then, and decrypted all chunks instead. The check now comes first.
 - **The guess that the search was the next cost.** It took 0.4 s in 0.4.0, when nodes started it at different times. Later runs with 4 hard elements took 0.12 to 0.16 s.
 
 ## What stands in the way

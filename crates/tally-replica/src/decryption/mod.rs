@@ -329,8 +329,16 @@ impl Decryption {
         if is_divided && !has_proof {
             indices = self.advance_check(context, keys, &schedule, share);
         }
-        // Between the check and the result, the workers are left to the search.
-        if self.exchange.is_replicating() && !has_proof || self.certificate_time.is_some() {
+        let decrypts_every_chunk = match has_proof {
+            // Between the check and the result, the workers are left to the search.
+            true => self.certificate_time.is_some(),
+            // A late node needs far less work to verify the check of the others.
+            false => {
+                (self.exchange.is_replicating() || self.certificate_time.is_some())
+                    && (!is_divided || self.preparation.is_complete(&keys.set))
+            }
+        };
+        if decrypts_every_chunk {
             // Nodes start at different chunks, so that a check can still pass early.
             let first =
                 usize::from(context.node.0) * chunk_count / context.committee().nodes().len();

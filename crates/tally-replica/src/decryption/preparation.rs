@@ -37,6 +37,11 @@ impl Preparation {
         self.weighted_totals.get(&index)?.clone()
     }
 
+    /// Returns whether every job for `set` has finished.
+    pub fn is_complete(&self, set: &ClosedSet) -> bool {
+        self.running_job_count == 0 && self.weighted_totals.len() == set.chunks.len()
+    }
+
     /// Starts jobs until `idle_worker_count` of them run.
     pub fn start_jobs(
         &mut self,

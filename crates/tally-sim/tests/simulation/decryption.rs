@@ -38,6 +38,19 @@ fn each_chunk_has_one_combiner() {
     assert_eq!(report.checked_archive_count, 0);
 }
 
+/// The node starts when every record is replicated, and could decrypt every chunk itself.
+#[test]
+fn late_node_takes_the_result_from_the_check() {
+    let mut scenario = create_scenario(1, 9, 6).with_fault(
+        Milestone::Close.offset_by(0),
+        FaultEnd::At(Milestone::Result.offset_by(2_000)),
+        Fault::crash(select_nodes([9])),
+    );
+    scenario.rounds[0].claim_period_ms = 8_000;
+    let report = run_to_result(&scenario);
+    assert_eq!(count_jobs(&report, "verify_check"), 9, "{report:?}");
+}
+
 /// Runs `scenario` with each of `behaviours` on the nodes 1 to `malicious_count`.
 fn assert_delay_is_bounded(
     scenario: &Scenario,
