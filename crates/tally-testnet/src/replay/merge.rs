@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::output::{clear_output_directory, finish_run, read_run};
+use super::output::{clear_output_directory, finish_run, read_record, read_run};
 use crate::run::{ARCHIVE_FILE_NAME, Run, Shard};
 use crate::summary::Summary;
 use crate::workload::Workload;
@@ -16,14 +16,13 @@ pub fn merge_runs(
     inputs: &[PathBuf],
     output_directory: &Path,
 ) -> Result<Summary> {
-    let runs = inputs
+    let shards = inputs
         .iter()
-        .map(|input| read_run(input, workload.rows.len()));
-    let mut runs = runs.collect::<Result<Vec<_>>>()?;
-    runs.sort_by_key(|run| run.record.shard.number);
-    let count = runs.len() as u32;
-    for (run, number) in runs.iter().zip(1..) {
-        let actual = run.record.shard;
+        .map(|input| Ok((read_record(input)?.shard, input)));
+    let mut shards = shards.collect::<Result<Vec<_>>>()?;
+    shards.sort_by_key(|(shard, _)| shard.number);
+    let count = shards.len() as u32;
+    for (&(actual, _), number) in shards.iter().zip(1..) {
         ensure!(
             actual == Shard { number, count },
             "expected the output of generator {number}/{count}, but found {}/{}",
@@ -31,9 +30,10 @@ pub fn merge_runs(
             actual.count
         );
     }
-    let mut runs = runs.into_iter();
-    let mut merged = runs.next().context("there is no input directory")?;
-    runs.try_for_each(|run| add_run(&mut merged, run))?;
+    // A run has an entry for every row of the workload, so only one input is in memory at a time.
+    let mut runs = (shards.iter()).map(|(_, input)| read_run(input, workload.rows.len()));
+    let mut merged = runs.next().context("there is no input directory")??;
+    runs.try_for_each(|run| add_run(&mut merged, run?))?;
     merged.record.shard = Shard::WHOLE;
     let manifest = merged.round.manifest();
     let roster = manifest.carriers.listed().iter().map(|carrier| &carrier.id);

@@ -14,7 +14,7 @@ use tally_protocol::{CertifiedRound, NodeSet};
 use crate::check::Audit;
 use crate::deployment::{COMMITTEE_FILE_NAME, read_committee};
 use crate::history::{HISTORY_FILE_NAME, INVENTORY_DIRECTORY_NAME};
-use crate::run::{ARCHIVE_FILE_NAME, Run, read_outcomes, write_outcomes};
+use crate::run::{ARCHIVE_FILE_NAME, Run, RunRecord, read_outcomes, write_outcomes};
 use crate::summary::{Summary, summarize_run};
 use crate::workload::Workload;
 
@@ -124,8 +124,23 @@ fn write_run(run: &Run, directory: &Path) -> Result<()> {
     )?)
 }
 
+fn describe_invalid_output(directory: &Path) -> String {
+    format!("{} is not the output of a replay", directory.display())
+}
+
+/// Reads `run.json` in `directory`.
+pub(super) fn read_record(directory: &Path) -> Result<RunRecord> {
+    let read = || -> Result<RunRecord> {
+        let bytes = fs::read(directory.join(RECORD));
+        serde_json::from_slice(&bytes.with_context(|| format!("cannot read {RECORD}"))?)
+            .context(RECORD)
+    };
+    read().with_context(|| describe_invalid_output(directory))
+}
+
 /// Reads what [`finish_run`] wrote for a workload of `row_count` rows, and verifies certificates.
 pub(super) fn read_run(directory: &Path, row_count: usize) -> Result<Run> {
+    let record = read_record(directory)?;
     let read_file =
         |name| fs::read(directory.join(name)).with_context(|| format!("cannot read {name}"));
     let read = || -> Result<Run> {
@@ -139,7 +154,6 @@ pub(super) fn read_run(directory: &Path, row_count: usize) -> Result<Run> {
             true => Some(Arc::new(decode_result(&round, &read_file(RESULT)?)?)),
             false => None,
         };
-        let record = serde_json::from_slice(&read_file(RECORD)?).context(RECORD)?;
         Ok(Run {
             record,
             round,
@@ -147,5 +161,5 @@ pub(super) fn read_run(directory: &Path, row_count: usize) -> Result<Run> {
             outcomes: read_outcomes(&directory.join(OUTCOMES), row_count)?,
         })
     };
-    read().with_context(|| format!("{} is not the output of a replay", directory.display()))
+    read().with_context(|| describe_invalid_output(directory))
 }
