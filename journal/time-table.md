@@ -78,3 +78,8 @@ Each cell below is the median of the nodes, in vCPUs of 2. A window ends when 90
 | The last | 36.5 | 28 | 0.29 | 0.02 | 365 |
 
 The result needs only 14 nodes, so this tail delays it only when others have failed.
+
+## The second question
+
+What do the changes of admission, the client, execution and decryption gain, and is a timely bid still lost with faults, with uneven
+traffic or in a larger round? Last-second and Thursday need the same 21 nodes. Marketplace needs 8 vCPUs a node, and 14 generators' machines.
