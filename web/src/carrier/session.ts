@@ -27,7 +27,6 @@ import {
   type OtherTransfer,
   announceTransfer,
   listOtherTransfers,
-  runInTurn,
   waitForOtherTransfer,
 } from "./tab-transfers";
 import { BookVault } from "./vault";
@@ -50,11 +49,6 @@ const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
 
 /** A comparison of several nodes' lists that is delayed for longer starts with one node's list. */
 const MAX_DIRECT_COMPARISON_DELAY_MS = 500;
-
-/** The longest random delay of an automatic claim, which spreads the claims of a crowd of pages. */
-const MAX_CLAIM_DELAY_MS = 60_000;
-/** How long it then waits for the recovery, which finds the claims that another device has sent. */
-const CLAIM_RECOVERY_TIMEOUT_MS = 10_000;
 
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
@@ -97,9 +91,6 @@ export class Session extends Observable {
   awardsError: string | undefined;
   /** Whether the nodes have answered the last request for the notice that they do not have it. */
   isNoticeUnpublished = false;
-  #isClaimScheduled = false;
-  /** It is set when the book has been compared with the closed set of bids. */
-  readonly #recoveryWakeup = new Wakeup();
   readonly #startedSteps = new Set<string>();
   readonly #awardsWakeup = new Wakeup();
   /** Those of the steps that wait for their next attempt. */
@@ -179,7 +170,6 @@ export class Session extends Observable {
       this.#book.countUndeclaredBids(this.round.core) +
       this.lanes.filter(({ claim }) => isUnsent(claim)).length;
     this.notify();
-    void this.#claimAutomatically();
   }
 
   /**
@@ -306,26 +296,6 @@ export class Session extends Observable {
   /** Resends the sent items that have no verdict, with the same bytes. */
   resendUndecided(kind: Kind): Promise<boolean> {
     return this.#runTask(() => this.#startDeliveries(kind, false));
-  }
-
-  /** Claims until no confirmed bid is left. Each of its two delays is at most a tenth of the remaining time. */
-  async #claimAutomatically(): Promise<void> {
-    const isNeeded = () => this.isClaiming && this.claimableCount > 0;
-    if (this.#isClaimScheduled || !isNeeded()) return;
-    this.#isClaimScheduled = true;
-    const maxDelayMs = (this.monitor.getDeadline()?.remainingMs ?? 0) / 10;
-    const spreadMs = Math.min(MAX_CLAIM_DELAY_MS, maxDelayMs) * Math.random();
-    await new Wakeup().wait(Math.min(this.monitor.drawReadDelayMs(), spreadMs));
-    if (!this.hasAllBids)
-      await this.#recoveryWakeup.wait(Math.min(CLAIM_RECOVERY_TIMEOUT_MS, maxDelayMs));
-    while (isNeeded()) {
-      await runInTurn(`${this.vault.name}/automatic-claim`, async () => {
-        await this.adoptSavedBook();
-        if (isNeeded()) await this.submitClaims();
-      });
-      if (isNeeded()) await new Wakeup().wait(MIN_RETRY_INTERVAL_MS * (0.5 + Math.random()));
-    }
-    this.#isClaimScheduled = false;
   }
 
   /** Returns those of `offers` on whose lane no bid of another device has been found since the review. */
@@ -473,7 +443,6 @@ export class Session extends Observable {
       }
       if (isThorough && !hasAllVerdicts) throw new Error("Some answers are not yet known.");
       this.hasAllBids ||= isThorough;
-      if (isThorough) this.#recoveryWakeup.set();
       this.isComparisonPending &&= scope === "one_node";
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {

@@ -12,6 +12,7 @@ import {
   formatError,
   setChildren,
 } from "../ui/dom";
+import { startAutomaticClaims } from "./automatic-claim";
 import { createAwardsCard } from "./awards";
 import { createBidsCard, createProgressCard, createRestoreCard } from "./bids";
 import { KeyCard } from "./key";
@@ -57,6 +58,7 @@ async function createSessionCards(
       if (isAvailable) session.retrySteps();
     });
   });
+  startAutomaticClaims(session, monitor);
   const unsentGuard = createChangeGuard();
   const reportUnsentBids = () => {
     const hasUnsentBids =
