@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Certificate, Checkpoint, Conclusion, ItemKind, PublishedResult, Record, RecordBody, Signed,
     VerifiedRound,
 };
 
+use crate::archive_plan::EncodedPlan;
 use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
 use crate::ledger::{Endorsements, Ledger, Stage};
@@ -26,7 +26,7 @@ use crate::{ArchivePlan, BatchId, Write};
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A job's result: the conclusion and the encoded plan of the whole archive, or an unreadable batch.
-pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, Bytes), BatchId>);
+pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, EncodedPlan), BatchId>);
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
@@ -103,7 +103,7 @@ impl Checkpointer {
                 round: Some(round.certified().clone()),
                 ..ArchivePlan::default()
             };
-            context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
+            context.write(Write::ArchivePlan(Arc::new(plan).into()));
         }
     }
 
@@ -127,9 +127,9 @@ impl Checkpointer {
         };
         let awaits_share_sets = self.plan.is_none() || self.is_provisional && !self.is_planned;
         if awaits_share_sets && decryption.is_finished() {
-            let plan = create_result_plan(decryption.get_share_records());
+            let plan = Arc::new(create_result_plan(decryption.get_share_records()));
             self.store_result(context, &plan);
-            (self.plan, self.is_provisional) = (Some(Arc::new(plan)), false);
+            (self.plan, self.is_provisional) = (Some(plan), false);
         } else if let (None, Some(result)) = (&self.result, &decryption.result) {
             // The share sets are not verified yet.
             let plan = ArchivePlan {
@@ -137,7 +137,7 @@ impl Checkpointer {
                 records: Vec::new(),
                 ..create_plan()
             };
-            self.store_result(context, &plan);
+            self.store_result(context, &Arc::new(plan));
         } else if let (None, Some(records)) = (&self.plan, decryption.get_check_records()) {
             let plan = create_result_plan(records.to_vec());
             (self.plan, self.is_provisional) = (Some(Arc::new(plan)), true);
@@ -165,12 +165,12 @@ impl Checkpointer {
         }
     }
 
-    fn store_result(&mut self, context: &mut Context, plan: &ArchivePlan) {
-        let ticket = context.write(Write::ArchivePlan(encode_versioned(plan).into()));
+    fn store_result(&mut self, context: &mut Context, plan: &Arc<ArchivePlan>) {
+        let ticket = context.write(Write::ArchivePlan(plan.clone().into()));
         self.result = (self.result.take()).or(plan.result.clone().zip(Some(ticket)));
     }
 
-    fn store_plan(&mut self, context: &mut Context, conclusion: Conclusion, plan: Bytes) {
+    fn store_plan(&mut self, context: &mut Context, conclusion: Conclusion, plan: EncodedPlan) {
         let (round, ticket) = (context.round, context.write(Write::ArchivePlan(plan)));
         self.unsigned = Some((Checkpoint { round, conclusion }, ticket));
         self.is_planned = true;
@@ -180,7 +180,7 @@ impl Checkpointer {
     pub fn handle_final_plan(
         &mut self,
         context: &mut Context,
-        output: Result<(Box<Conclusion>, Bytes), BatchId>,
+        output: Result<(Box<Conclusion>, EncodedPlan), BatchId>,
     ) -> Result<(), BatchId> {
         self.is_planned = false;
         output.map(|(conclusion, plan)| self.store_plan(context, *conclusion, plan))
@@ -216,18 +216,27 @@ impl Checkpointer {
 }
 
 /// Starts the job that adds the claims to `plan`, and returns whether they were ready for it.
-fn start_final_plan(context: &mut Context, shard: &dyn ShardSource, plan: &ArchivePlan) -> bool {
+fn start_final_plan(
+    context: &mut Context,
+    shard: &dyn ShardSource,
+    plan: &Arc<ArchivePlan>,
+) -> bool {
     let is_ready = shard.is_complete(ItemKind::Claim);
     let Some(bids) = shard.get_closed_bids().filter(|_| is_ready) else {
         return false;
     };
     let has_declarations = !bids.round.has_public_claims();
-    let mut plan = plan.clone();
-    plan.claim_batches = shard.list_accepted_batches(ItemKind::Claim);
-    if !has_declarations {
-        plan.claims = shard.list_claims();
-    }
+    let (plan, claim_batches) = (plan.clone(), shard.list_accepted_batches(ItemKind::Claim));
+    let claims = match has_declarations {
+        true => Vec::new(),
+        false => shard.list_claims(),
+    };
     context.run_job("plan_archive", move |source, _| {
+        let mut plan = ArchivePlan {
+            claim_batches,
+            claims,
+            ..ArchivePlan::clone(&plan)
+        };
         if has_declarations {
             match bids.collect_declarations(&plan.claim_batches, source) {
                 Ok(declarations) => plan.declarations = Some(declarations),

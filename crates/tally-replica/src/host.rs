@@ -11,6 +11,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
+use crate::archive_plan::EncodedPlan;
 use crate::{ArchivePlan, Batch, BatchId, CacheWrite, Envelope, Job, JobOutput};
 
 /// The host's clocks.
@@ -45,7 +46,7 @@ pub enum Write {
     /// Appends to the log of the batches that peers announced in time and have not delivered.
     Announcements(Bytes),
     /// Atomically replaces the round's encoded [`ArchivePlan`].
-    ArchivePlan(Bytes),
+    ArchivePlan(EncodedPlan),
     /// Appends to the current WAL.
     Votes(Bytes),
     /// Deletes the previous WAL, and makes the current one the previous one.

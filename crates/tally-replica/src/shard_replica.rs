@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand_core::CryptoRng;
-use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{CertifiedRound, Committee, Directive, RecordBody, ShardIndex, VerifiedRound};
 
 use crate::context::Context;
@@ -197,7 +196,7 @@ impl ShardReplica {
                 round: Some(round.certified().clone()),
                 ..ArchivePlan::default()
             };
-            context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
+            context.write(Write::ArchivePlan(Arc::new(plan).into()));
             context.set_manifest(round.manifest());
             self.round = Some(round);
         }

@@ -54,7 +54,7 @@ impl RoundFiles {
             Write::Uptime(record) => self.uptimes.push(record),
             Write::Omissions(record) => self.omissions.push(record),
             Write::Announcements(record) => self.announcements.push(record),
-            Write::ArchivePlan(plan) => self.archive_plan = Some(plan),
+            Write::ArchivePlan(plan) => self.archive_plan = Some(plan.to_bytes()),
             Write::Votes(record) => self.current_votes.push(record),
             Write::RotateVotes => self.previous_votes = std::mem::take(&mut self.current_votes),
             Write::Secrets(secrets) => self.secrets = Some(secrets),

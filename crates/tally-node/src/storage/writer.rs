@@ -56,11 +56,12 @@ impl Store for DataStore {
             Write::Uptime(bytes) => _ = self.uptimes.append(&bytes),
             Write::Omissions(bytes) => _ = self.omissions.append(&bytes),
             Write::Announcements(bytes) => _ = self.announcements.append(&bytes),
-            Write::ArchivePlan(bytes) => {
+            Write::ArchivePlan(plan) => {
                 self.sync()?;
                 // The checkpoint is signed after this write, so its signers have every outcome.
                 self.cache.sync_queue()?;
-                self.codec.replace_single_record(&self.plan_path, &bytes)?;
+                self.codec
+                    .replace_single_record(&self.plan_path, &plan.to_bytes())?;
             }
             _ => unreachable!("the write is for the key directory"),
         }

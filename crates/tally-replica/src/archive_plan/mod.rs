@@ -3,10 +3,12 @@
 mod public;
 
 use std::io::{self, Read, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     BidderList, Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary,
     Declarations, Format, PublishedResult,
@@ -165,6 +167,34 @@ impl ArchivePlan {
     ) -> io::Result<()> {
         let pieces = self.list_pieces(checkpoint);
         (pieces.iter()).try_for_each(|piece| output.write_all(&piece.encode(source)?))
+    }
+}
+
+type Encode = Box<dyn FnOnce() -> Bytes + Send>;
+
+/// The stored form of an [`ArchivePlan`]. It can have tens of megabytes, so the thread that first reads
+/// it does the encoding.
+#[derive(Clone)]
+pub struct EncodedPlan(Arc<LazyLock<Bytes, Encode>>);
+
+impl EncodedPlan {
+    /// Returns the encoding, and computes it in the first call.
+    pub fn to_bytes(&self) -> Bytes {
+        Bytes::clone(&self.0)
+    }
+}
+
+impl From<Arc<ArchivePlan>> for EncodedPlan {
+    fn from(plan: Arc<ArchivePlan>) -> Self {
+        let encode: Encode = Box::new(move || encode_versioned(&plan).into());
+        Self(Arc::new(LazyLock::new(encode)))
+    }
+}
+
+impl From<Vec<u8>> for EncodedPlan {
+    fn from(bytes: Vec<u8>) -> Self {
+        let encode: Encode = Box::new(move || bytes.into());
+        Self(Arc::new(LazyLock::new(encode)))
     }
 }
 

@@ -102,8 +102,9 @@ impl Checker<'_> {
                     }
                 }
             }
-            Write::ArchivePlan(bytes)
-                if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
+            Write::ArchivePlan(encoded)
+                if decode_versioned(&encoded.to_bytes())
+                    .is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
             {
                 self.get_round_mut(round).plan_writers.insert(node);
             }

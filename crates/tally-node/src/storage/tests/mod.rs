@@ -310,7 +310,7 @@ fn failed_write_or_sync_is_never_reported_as_synced() {
 #[test]
 fn every_log_of_the_data_directory_is_synced() {
     let bytes = || Bytes::from("record");
-    let plan = || Write::ArchivePlan(bytes());
+    let plan = || Write::ArchivePlan(Vec::from(bytes()).into());
     for (name, write) in [
         ("commits", Write::Commit(bytes())),
         ("uptime", Write::Uptime(bytes())),
