@@ -74,7 +74,7 @@ use crate::{Acknowledgement, Batch, BatchId, Block, Message, Offer};
 /// limits. Receipts come when a whole block is executed, so the first ones after a stall come soon,
 /// and keep flowing while the backlog drains. A fixed small limit would cap the throughput.
 const MIN_FULL_BLOCK_ITEMS: usize = 4_096;
-const MAX_FULL_BLOCK_ITEMS: usize = 16_384;
+const MAX_FULL_BLOCK_ITEMS: usize = 32_768;
 
 #[derive(Default)]
 pub(crate) struct Mempool {

@@ -153,11 +153,11 @@ fn old_batches_of_a_stalled_proposal_are_acknowledged_again_at_once() {
 }
 
 #[test]
-fn blocks_of_a_backlog_double_from_4_096_to_16_384_items() {
+fn blocks_of_a_backlog_double_from_4_096_to_32_768_items() {
     let mut node = Harness::new(Limits::default(), StoredState::default());
     let key = SigningKey::from_seed(&[99; 32]);
     let mut ids = Vec::new();
-    for lane in (0..190).map(LaneIndex) {
+    for lane in (0..382).map(LaneIndex) {
         let bytes = bytes::Bytes::new();
         let items = vec![Item { lane, bytes }; Submission::MAX_ITEMS];
         let submission = Submission::sign(&node.committee, &key, ItemKind::Bid, ROUND, &items);
@@ -168,7 +168,7 @@ fn blocks_of_a_backlog_double_from_4_096_to_16_384_items() {
         node.receive(2, Message::Batch(batch));
     }
     let mempool = &mut node.replica.log.mempool;
-    for range in [0..16, 16..48, 48..112, 112..176, 176..190] {
+    for range in [0..16, 16..48, 48..112, 112..240, 240..368, 368..382] {
         let block = Block {
             height: 1,
             parent: create_digest(0),
