@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_replica::Directory;
-use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Shares};
+use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Seal, Shares};
 use tally_sim::{Fault, FaultEnd, Promise, RoundPlan, Scenario, select_nodes};
 
 use crate::parallel::run_cases;
@@ -163,16 +163,16 @@ fn backlog_does_not_prolong_the_wait_for_a_stopped_node() {
 /// Node 1 holds the only copies of a backlog. It stops late in the drain, and returns within ten grace periods.
 #[test]
 fn node_that_stops_during_the_drain_is_awaited_from_then_on() {
-    let scenario = create_backlog().with_outage(
-        Close.offset_by(7_000),
-        [(select_nodes([1]), Close.offset_by(14_000))],
-    );
+    let split = Fault::BulkPartition(select_nodes([1]));
+    let scenario = create_backlog()
+        .with_fault(Close.offset_by(0), FaultEnd::After(5_000), split)
+        .with_outage(
+            Close.offset_by(8_000),
+            [(select_nodes([1]), Close.offset_by(16_000))],
+        );
     let report = run_to_result(&scenario);
     assert_eq!(report.counted_bid_count, report.admitted_bid_count);
-    assert!(
-        get_interval_ms(&report, Close, Shares) > 14_000,
-        "{report:?}"
-    );
+    assert!(get_interval_ms(&report, Close, Seal) > 16_000, "{report:?}");
 }
 
 #[test]
