@@ -120,4 +120,5 @@ Each can land by itself, in this order.
 - A shard that gets an extension late declines bids until then. That is an outage only if the new deadline has passed, or if it had one before and less than 5 s are left.
 - A compromised shard machine can make its own coordinator seal early, so for the close it makes its firm faulty. Step 2 keeps that from affecting a total.
 - `RoundStatus` is signed by coordinators, and a client talks to a shard replica. The replica has to relay the certificate.
+- A node's published [timings](round-report.md) have its rates to peers. Per machine they would give a count per shard, so they must be summed per firm.
 - Every log sends its own heartbeats: 5 times as many with 4 shards.

@@ -2,7 +2,7 @@
 //! from the manifest to the closed set of bids (replication.md, section 5.6).
 //!
 //! It checks the close across the logs. Clocks are exact, no node is malicious, and the carriers only
-//! repeat their uploads. [`Scenario`](crate::Scenario) covers the rest, on one log.
+//! repeat their uploads. [`Scenario`] covers the rest, on one log.
 
 mod bids;
 mod checker;
