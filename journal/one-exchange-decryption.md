@@ -51,7 +51,17 @@ The hard part is not the routing. Nodes erase their key shares at the result, so
 
 ## Each change's gain
 
-**All changes together.** 21 local nodes on 3 cores in all, at 30 to 80 ms, with 15,000 bids on 3,000 lanes that ended 25 s before the close. The release builds alternated.
+**Thursday on 21 machines** with 2 vCPUs, one run of each build. The new one had everything but the longer timeout and the two fixes under [What failed](#what-failed) that concern the table and late nodes.
+The table has the median node, in seconds after the close.
+
+| Build | Set closed | Decrypted | Decoded | Certified | The last node |
+|---|---|---|---|---|---|
+| 0.4.0 | 2.3 | 6.0 | 6.4 | 6.5 | 8.5 |
+| Combiners | 2.29 | 3.26 | 3.60 | **3.76** | 3.81 |
+
+That misses the target of 3.5 s. Backups still repeated 8 chunks in that run. The run with five paused and two slow nodes was not repeated for Thursday.
+
+**Bytes and CPU.** 21 local nodes on 3 cores in all, at 30 to 80 ms, with 15,000 bids on 3,000 lanes that ended 25 s before the close. The release builds alternated.
 Other work kept the machine's load between 140 and 560, so the times only compare the builds. The other columns are the median node's, from the close to its result, by its
 metrics and its threads' CPU times. They cover the 12 to 18 nodes that were sampled before the run ended.
 
@@ -94,12 +104,16 @@ served the check, and both verifiers accepted that archive.
 - **The first timeout,** which was the time to create the sets plus four round trips, or about 0.8 s. Backups repeated 11 of 24 chunks on the 2-vCPU machines. It now counts that time twice.
 - **Preparing the table by adding the expected giant steps.** A round of 400,000 bids then got the second largest table, and built the largest in the middle of its decoding.
 - **Preparing the check only on idle workers.** A node that finished its verification after the result had every share set by then, and decrypted all chunks instead. The check now comes first.
-- **The guess that the search was the next cost.** It took 0.4 s in 0.4.0, when nodes started it at different times. Later runs with 4 hard elements took 0.12 to 0.16 s.
+- **Fewer walks in a job of the search,** so that trails end sooner. A throwaway simulation of 21 nodes with 2 workers, real walks at 2.5 times their CPU time and 30 ms links ran three seeds each.
+  It took 167, 294 and 466 ms with 1,024 walks; 169, 286 and 321 with 256; 167, 243 and 409 with 128; and 259, 361 and 385 with 64. That is within the noise, so nothing changed.
 
 ## What stands in the way
 
+Thursday's 1.47 s after the set closes are 0.97 s until the check passes, 0.34 s of search and 0.16 s for clearing, endorsing and syncing.
+
 - **A verification backlog.** In Last-second the 14th node has checked every proof 9 to 14 s after the set closes. From the first backup's request the check then takes 0.7 s.
-- **Combining** takes a primary about 0.35 s for its two chunks, two thirds of it for the 14 proofs. A combiner could skip those, since the check proves its plaintext anyway. But invalid shares would then make an honest node look like a liar.
+- **Combining** takes each of a primary's two workers about 0.4 s, two thirds of it for the 14 proofs. A combiner could skip those, since the check proves its plaintext anyway. But invalid shares would then make an honest node look like a liar.
 - **The search** could start on unchecked plaintexts, which saves one exchange, or about 0.1 s. Nodes with different plaintexts would then take each other's solutions for false ones.
+  In the simulation above, each node also spent 56 to 206 ms of CPU on storing its peers' trails in a `BTreeMap`, which a node does on its replica's thread. That is the next thing to cut.
 - **After the result,** every node still fetches 122 MB and spends about 8 s of its workers on the archive's shares, while declarations arrive.
 - **TCP's slow start** is not measured: the machines' tunnel has large packets. The bulk connections are idle in the grace period, and then carry 0.5 MB each.
