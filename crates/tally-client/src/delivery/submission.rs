@@ -153,13 +153,11 @@ impl Delivery {
         }
     }
 
-    /// Returns the silent node of its last upload, while it awaits another node's answer about that.
+    /// Returns the silent node that has not acknowledged its last upload, while it awaits another node's
+    /// answer about that. The later submissions have then not reached that node either.
     pub fn find_suspected_node(&self, context: &Context) -> Option<NodeId> {
-        let node = self
-            .attempts
-            .iter()
-            .rfind(|attempt| attempt.is_upload())?
-            .node;
+        let upload = self.attempts.iter().rfind(|attempt| attempt.is_upload())?;
+        let node = upload.acknowledged_at.is_none().then_some(upload.node)?;
         let is_awaited =
             |attempt: &Attempt| attempt.entry_node == Some(node) && !attempt.is_stalled(context);
         (self.holder.is_none() && self.attempts.iter().any(is_awaited)).then_some(node)

@@ -136,7 +136,7 @@ fn long_upload_to_a_paused_node_is_pipelined_again_at_a_busy_one() {
     }
 }
 
-/// The first submission is stored, and has no verdict before the close. Its other query stays pending.
+/// The first submission is stored, and has no verdict before the close. The second must not wait for it.
 #[test]
 fn node_that_pauses_between_two_submissions_loses_neither() {
     let mut scenario = Scenario::new(100, ms(200)).with_fault(Fault::Paused, 7, ms(400));
@@ -144,7 +144,14 @@ fn node_that_pauses_between_two_submissions_loses_neither() {
     scenario.uplink = Some(create_uplink(2_400));
     (scenario.commit_delay, scenario.options.first_node) = (ms(10_000), Some(NodeId(1)));
     (scenario.close, scenario.options.deadline) = (ms(4_000), Some(ms(4_000)));
-    assert_eq!(scenario.run().count_items(None), 100 * BID_COUNT);
+    let run = scenario.run();
+    assert_eq!(run.count_items(None), 100 * BID_COUNT);
+    // Only a carrier whose next two nodes are paused as well takes longer.
+    let uploads = run.reports.iter().flat_map(|report| &report.uploads);
+    let slow_count = uploads
+        .filter(|upload| upload.sent_after > ms(1_700))
+        .count();
+    assert!(slow_count <= 8, "{slow_count}");
 }
 
 /// The uplink carries the first transfer by 1 s before the close, but not all three.
