@@ -5,7 +5,7 @@
 Thursday's result came 6.5 s after the close on 2 vCPUs, and its limit is 2.6 s: the grace period and 0.6 s of messages. One run of 0.4.0 on
 21 machines ([method](time-table.md)) had these phases, in seconds after the set had closed at 2.3 s:
 
-| Phase | First node | Median | Last |
+| Phase | First node | Median | Last that logged it |
 |---|---|---|---|
 | Every total decrypted | 3.64 | 3.68 | 5.49 |
 | Every total decoded | 4.01 | 4.07 | 6.16 |
@@ -51,13 +51,13 @@ The hard part is not the routing. Nodes erase their key shares at the result, so
 
 ## Each change's gain
 
-**Thursday on 21 machines** with 2 vCPUs, one run of each build. The new one had everything but the longer timeout and the two fixes under [What failed](#what-failed) that concern the table and late nodes.
+**Thursday on 21 machines** with 2 vCPUs, one run of each build. The new one had everything but the longer timeout, the hash table and the two fixes under [What failed](#what-failed) that concern the table and late nodes.
 The table has the median node, in seconds after the close.
 
-| Build | Set closed | Decrypted | Decoded | Certified | The last node |
+| Build | Set closed | Decrypted | Decoded | Certified | 90% of the nodes |
 |---|---|---|---|---|---|
-| 0.4.0 | 2.3 | 6.0 | 6.4 | 6.5 | 8.5 |
-| Combiners | 2.29 | 3.26 | 3.60 | **3.76** | 3.81 |
+| 0.4.0 | 2.3 | 6.0 | 6.4 | 6.5 | 6.6 |
+| Combiners | 2.29 | 3.26 | 3.60 | **3.76** | 3.80 |
 
 That misses the target of 3.5 s. Backups still repeated 8 chunks in that run. The run with five paused and two slow nodes was not repeated for Thursday.
 
@@ -68,7 +68,7 @@ metrics and its threads' CPU times. They cover the 12 to 18 nodes that were samp
 | Build | Sent, MB | CPU, s | Of which workers | Close to result, s |
 |---|---|---|---|---|
 | 0.4.0 | 187, 213, 137 | 4.2, 3.4, 6.5 | 2.5, 2.0, 2.8 | 33.9, 26.4, 66.6 |
-| Combiners, with the two changes below | 9, 16, 24 | 1.7, 1.9, 3.0 | 0.9, 1.0, 1.3 | 12.0, 13.6, 26.4 |
+| Combiners, weighted totals and the table | 9, 16, 24 | 1.7, 1.9, 3.0 | 0.9, 1.0, 1.3 | 12.0, 13.6, 26.4 |
 
 The sets are 6 MB. The rest of the new bytes is heartbeats, acknowledgements and the requests of 10 to 28 backups, since these starved nodes missed even the longest timeout. None fell back.
 
@@ -79,6 +79,7 @@ That is one run, with other bids and 4 hard elements. Its jobs showed the next c
 |---|---|---|
 | Weight each total in the grace period. The check's shares then depend only on the folded `R`, and a plaintext folds as scalars. | 198 ms of CPU on every node after the last plaintext | 18 ms, and 119 ms in the grace period |
 | Build the decoder's table in the grace period | The slowest chunk took 232 ms | 119 ms, and 140 ms in the grace period |
+| Keep the search's trails in a hash table. A node stores its peers' on the replica's thread, which took 56 to 206 ms in the simulation below. | 161, 170 and 142 ms for 300,000 random trails in a `BTreeMap` | 53, 56 and 63 ms |
 | Clear the lanes in a job | 7 to 15 ms of the replica's thread for the histograms alone, and ten times that at 30,000 lanes by extrapolation | A copy of the lanes |
 
 Faulty combiners, in the simulator, from the first share to the result. One run each, with 9 nodes of which 2 are faulty, 6 chunks and jobs of 20 to 40 ms:
@@ -114,6 +115,5 @@ Thursday's 1.47 s after the set closes are 0.97 s until the check passes, 0.34 s
 - **A verification backlog.** In Last-second the 14th node has checked every proof 9 to 14 s after the set closes. From the first backup's request the check then takes 0.7 s.
 - **Combining** takes each of a primary's two workers about 0.4 s, two thirds of it for the 14 proofs. A combiner could skip those, since the check proves its plaintext anyway. But invalid shares would then make an honest node look like a liar.
 - **The search** could start on unchecked plaintexts, which saves one exchange, or about 0.1 s. Nodes with different plaintexts would then take each other's solutions for false ones.
-  In the simulation above, each node also spent 56 to 206 ms of CPU on storing its peers' trails in a `BTreeMap`, which a node does on its replica's thread. That is the next thing to cut.
 - **After the result,** every node still fetches 122 MB and spends about 8 s of its workers on the archive's shares, while declarations arrive.
 - **TCP's slow start** is not measured: the machines' tunnel has large packets. The bulk connections are idle in the grace period, and then carry 0.5 MB each.

@@ -12,8 +12,8 @@
 mod level;
 mod walks;
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,7 +31,13 @@ const MAX_OWN_TRAIL_COUNT: usize = 1 << 22;
 /// A level is left once an element within it is expected to have had this many collisions.
 const COLLISIONS_PER_LEVEL: u128 = 2;
 
-type TrailKey = (u64, bool, Option<u8>);
+/// A trail without its fingerprint, in the linked list of those that have it.
+struct StoredTrail {
+    element: Option<u32>,
+    offset: u64,
+    peer: Option<u8>,
+    previous_index: Option<u32>,
+}
 
 /// The end of a walk: `offset·G`, plus the element if there is one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -66,9 +72,11 @@ pub struct CollisionSearch {
     level_index: usize,
     /// Estimates of all parties' steps on that level: the tame ones, and the wild ones per target.
     step_counts: [u64; 2],
-    /// The element and offset, by fingerprint, whether the walk was wild, and peer. So no peer can
-    /// displace another's trail, and a trail has at most one partner from each peer.
-    trails: BTreeMap<TrailKey, (u32, u64)>,
+    /// Each peer's first tame and first wild trail of each fingerprint. So no peer can displace
+    /// another's trail, and a trail has at most one partner from each peer.
+    trails: Vec<StoredTrail>,
+    /// The index of the last of `trails` with each fingerprint.
+    last_indices: HashMap<u64, u32>,
     trail_counts: BTreeMap<Option<u8>, usize>,
 }
 
@@ -93,7 +101,8 @@ impl CollisionSearch {
             levels,
             level_index: 0,
             step_counts: [0; 2],
-            trails: BTreeMap::new(),
+            trails: Vec::new(),
+            last_indices: HashMap::new(),
             trail_counts: BTreeMap::new(),
         }
     }
@@ -146,6 +155,7 @@ impl CollisionSearch {
         let target_count = self.targets.len().max(1) as u64;
         if self.trail_counts.get(&None) >= Some(&MAX_OWN_TRAIL_COUNT) {
             self.trails.clear();
+            self.last_indices.clear();
             self.trail_counts.clear();
         }
         self.store_trails(None, &trails);
@@ -216,21 +226,39 @@ impl CollisionSearch {
             offset,
         } in trails
         {
-            let is_needed =
-                element.is_none_or(|element| self.targets.binary_search(&element).is_ok());
-            let is_wild = element.is_some();
-            match self.trails.entry((fingerprint, is_wild, peer)) {
-                Entry::Vacant(entry) if is_needed => entry.insert((element.unwrap_or(0), offset)),
-                _ => continue,
-            };
-            let partners = (fingerprint, !is_wild, None)..=(fingerprint, !is_wild, Some(u8::MAX));
-            for (_, &(other_element, other_offset)) in self.trails.range(partners) {
-                let (element, plaintext) = match element {
-                    Some(element) => (element, other_offset.wrapping_sub(offset)),
-                    None => (other_element, offset.wrapping_sub(other_offset)),
-                };
-                candidates.push(Solution { element, plaintext });
+            if element.is_some_and(|element| self.targets.binary_search(&element).is_err()) {
+                continue;
             }
+            let last_index = self.last_indices.entry(fingerprint);
+            let previous_index = match &last_index {
+                Entry::Occupied(entry) => Some(*entry.get()),
+                Entry::Vacant(_) => None,
+            };
+            let get_trail = |index: Option<u32>| Some(&self.trails[index? as usize]);
+            let others = std::iter::successors(get_trail(previous_index), |other| {
+                get_trail(other.previous_index)
+            });
+            let is_repeat = |other: &StoredTrail| {
+                other.peer == peer && other.element.is_some() == element.is_some()
+            };
+            if others.clone().any(is_repeat) {
+                continue;
+            }
+            candidates.extend(others.filter_map(|other| {
+                let (element, plaintext) = match (element, other.element) {
+                    (Some(element), None) => (element, other.offset.wrapping_sub(offset)),
+                    (None, Some(element)) => (element, offset.wrapping_sub(other.offset)),
+                    _ => return None,
+                };
+                Some(Solution { element, plaintext })
+            }));
+            last_index.insert_entry(self.trails.len() as u32);
+            self.trails.push(StoredTrail {
+                element,
+                offset,
+                peer,
+                previous_index,
+            });
         }
         self.add_solutions(candidates);
     }
