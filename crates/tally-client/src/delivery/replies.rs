@@ -175,7 +175,7 @@ impl Delivery {
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
             self.schedule.add_proven_delay(context, delay, has_batch);
-            self.schedule.start_quiet_period(context);
+            self.schedule.start_quiet_period(context, delay);
         }
     }
 

@@ -17,6 +17,8 @@ pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
 const DELAY_FACTOR: u32 = 2;
 /// This close to the deadline, questions in an overload cost more bids than censors could.
 const QUIET_PERIOD: Duration = Duration::from_secs(5);
+/// That period is at most this multiple of the proven delay: 3 s for the shortest that nodes report.
+const QUIET_FACTOR: u32 = 6;
 /// What a busy node may add to the round trip of a poll.
 const POLL_MARGIN: Duration = Duration::from_millis(200);
 /// While only isolated nodes may hold a submission, an interval is at most this fraction of the time left.
@@ -88,9 +90,11 @@ impl AskSchedule {
         };
     }
 
-    /// Postpones all questions until after the deadline, if that is near. Call it on a proof of overload.
-    pub fn start_quiet_period(&mut self, context: &mut Context) {
-        if let Some(time_left) = context.get_time_left().filter(|time| *time < QUIET_PERIOD) {
+    /// Postpones all questions until after the deadline, if that is near in proportion to `proven_delay`.
+    /// A censor can replay an old certificate, but that proves no delay.
+    pub fn start_quiet_period(&mut self, context: &mut Context, proven_delay: Duration) {
+        let period = QUIET_PERIOD.min(proven_delay * QUIET_FACTOR);
+        if let Some(time_left) = context.get_time_left().filter(|time| *time < period) {
             let delay = QUIET_PERIOD / 2 + context.health.draw_delay(QUIET_PERIOD * 3 / 2);
             self.next_ask_at = context.now + time_left + delay;
             self.quiet_until = self.next_ask_at;

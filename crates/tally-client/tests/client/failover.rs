@@ -79,7 +79,11 @@ fn censors_cost_one_more_upload_unless_they_are_asked_in_a_row() {
 
 #[test]
 fn six_censors_make_no_bid_late_that_has_three_seconds_left() {
-    for fault in [Fault::Censoring, Fault::CensoringSilently] {
+    for fault in [
+        Fault::Censoring,
+        Fault::CensoringSilently,
+        Fault::ForgingDelay,
+    ] {
         for mut scenario in create_scenarios() {
             scenario.close = ms(5_000);
             scenario.options.deadline = Some(scenario.close);
