@@ -11,6 +11,9 @@ Both sides of a split see such a batch, since acknowledgements use the control c
 
 The first version stopped only the uptime. Another model then showed that an extension which was pending through such a split was declined as late.
 
+After later changes to the client and to decryption, the test of the claim period failed: 8 s of a 40 s split counted. The log had ordered 16 blocks in it, which takes declarations that are uploaded to both halves, and then had nothing overdue for 6 s.
+A node now remembers an overdue batch for 10 s, or until it has the connections again. Remembering it for good could block a round whose peers relay the batches.
+
 **Rejected.** Leaving those peers out of the quorum. With 14 running nodes, a few lost links would then [block the round](bug-lost-bulk-channel-counts-as-connected.md), although peers relay the batches.
 
 **Cost.** In a split of the bulk connections, the time up to 2 s after the first proposal or declaration still counts.
