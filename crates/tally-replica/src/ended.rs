@@ -5,10 +5,11 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use tally_protocol::{
-    Answer, Answers, Committee, ItemId, ItemKind, Reason, Refusal, RefusalScope, RoundId, Signed,
-    SigningKey, Submission, VerifiedRound,
+    Answer, Answers, Committee, ItemId, ItemKind, Refusal, RoundId, Signed, SigningKey, Submission,
+    VerifiedRound,
 };
 
+use crate::refusal::{Cause, Refuser, get_absence_reason};
 use crate::{ArchivePlan, BatchId, BatchSource, StoredOutcomes, read_omissions};
 
 /// The items that a node received in time, among which are those that it knows were not late.
@@ -43,16 +44,20 @@ pub fn refuse_cancelled_items(
     kind: ItemKind,
     ids: &[ItemId],
 ) -> Answers {
-    let (committee, reason) = (chain.get_round_committee(round), Reason::RoundCancelled);
+    let committee = chain.get_round_committee(round);
+    create_refuser(committee, identity, round, kind).refuse_items(ids, Cause::Cancellation)
+}
+
+fn create_refuser<'a>(
+    committee: &'a Committee,
+    identity: &'a SigningKey,
+    round: RoundId,
+    kind: ItemKind,
+) -> Refuser<impl FnOnce(Refusal) -> Signed<Refusal> + 'a> {
     let signer = committee.find_node(&identity.public_key());
-    let answer = signer.map_or(Answer::Unknown, |_| Answer::Refused(reason));
-    let scope = RefusalScope::Items(kind, ids.iter().map(|id| (*id, reason)).collect());
-    Answers {
-        items: ids.iter().map(|id| (*id, answer.clone())).collect(),
-        refusal: (signer.filter(|_| !ids.is_empty()))
-            .map(|signer| Signed::new(committee, signer, identity, Refusal { round, scope })),
-        ..Answers::default()
-    }
+    let sign =
+        signer.map(|signer| move |refusal| Signed::new(committee, signer, identity, refusal));
+    Refuser { round, kind, sign }
 }
 
 /// What one node knows about the items of an ended round.
@@ -78,43 +83,18 @@ impl EndedItems<'_> {
         ids: &[ItemId],
         submission: Option<&Submission>,
     ) -> Answers {
-        let committee = self.round.committee();
-        let signer = committee.find_node(&self.identity.public_key());
-        let defect = submission.and_then(|submission| {
-            Some((submission.id(), self.round.authenticate(submission).err()?))
-        });
-        let decided = match defect {
-            Some(_) => vec![None; ids.len()],
-            None => self.outcomes.get_answers(self.source, ids),
-        };
-        let mut refused = Vec::new();
-        let mut refuse = |id: &ItemId| {
-            let reason = match defect {
-                _ if signer.is_none() => return Answer::Unknown,
-                Some((_, reason)) => reason,
-                None if !self.outcomes.has_every_block() => return Answer::Unknown,
-                None if self.received.0.contains(id) => Reason::NotRecordedBeforeClose,
-                None => Reason::Late,
-            };
-            refused.push((*id, reason));
-            Answer::Refused(reason)
-        };
-        let items = (ids.iter().zip(decided))
-            .map(|(id, answer)| (*id, answer.unwrap_or_else(|| refuse(id))))
-            .collect();
-        let refusal = signer.filter(|_| !refused.is_empty()).map(|signer| {
-            let scope = match defect {
-                Some((id, reason)) => RefusalScope::Submission(id, reason),
-                None => RefusalScope::Items(kind, refused),
-            };
-            let round = self.round.id();
-            Signed::new(committee, signer, self.identity, Refusal { round, scope })
-        });
-        Answers {
-            storage: None,
-            delay: None,
-            items,
-            refusal,
+        let refuser = create_refuser(self.round.committee(), self.identity, self.round.id(), kind);
+        if let Some(submission) = submission
+            && let Err(reason) = self.round.authenticate(submission)
+        {
+            return refuser.refuse_items(ids, Cause::Defect(submission.id(), reason));
         }
+        let get_absent = |id: &ItemId| match self.outcomes.has_every_block() {
+            true => Answer::Refused(get_absence_reason(self.received.0.contains(id))),
+            false => Answer::Unknown,
+        };
+        let items = (ids.iter().zip(self.outcomes.get_answers(self.source, ids)))
+            .map(|(id, answer)| (*id, answer.unwrap_or_else(|| get_absent(id))));
+        refuser.sign_answers(items.collect())
     }
 }

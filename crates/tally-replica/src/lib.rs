@@ -43,6 +43,7 @@ mod log;
 mod mempool;
 mod message;
 mod peers;
+mod refusal;
 mod replica;
 mod resolver;
 mod seam;

@@ -22,7 +22,7 @@ use std::time::Duration;
 use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
     Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId, NodeSet, Reason,
-    Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
+    Refusal, RoundId, Signed, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
@@ -40,6 +40,7 @@ use crate::context::Context;
 use crate::execution::Execution;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::refusal::{Cause, Refuser, get_absence_reason};
 use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{Action, Authentication, Batch, BatchId, Request, RequestId};
@@ -246,14 +247,8 @@ impl Ingress {
                 .rfind(|checkpoint| checkpoint.statement.round == round);
             return match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
                 Some(conclusion) if conclusion.get_cancellation().is_some() => {
-                    Ok(Some(sign_answers(
-                        context,
-                        round,
-                        kind,
-                        ids.iter()
-                            .map(|id| (*id, Answer::Refused(Reason::RoundCancelled)))
-                            .collect(),
-                    )))
+                    let refuser = create_refuser(context, round, kind);
+                    Ok(Some(refuser.refuse_items(ids, Cause::Cancellation)))
                 }
                 _ => Err(ApiError::new(
                     ErrorCode::RoundEnded,
@@ -312,21 +307,9 @@ impl Ingress {
             Ok(carrier) => carrier,
             Err(_) if !*is_ready => return Err(create_recovering_error()),
             Err(reason) => {
-                let refusal = context.sign(Refusal {
-                    round: header.round,
-                    scope: RefusalScope::Submission(submission.id(), reason),
-                });
-                let items = header
-                    .item_ids
-                    .iter()
-                    .map(|id| (*id, Answer::Refused(reason)))
-                    .collect();
-                return Ok(Some(Answers {
-                    items,
-                    refusal: Some(refusal),
-                    storage: None,
-                    delay: None,
-                }));
+                let refuser = create_refuser(context, header.round, header.kind);
+                let cause = Cause::Defect(submission.id(), reason);
+                return Ok(Some(refuser.refuse_items(&header.item_ids, cause)));
             }
         };
         if ledger.is_closed(header.kind)
@@ -522,11 +505,9 @@ impl Ingress {
                     }
                     None => {}
                 }
-                let reason = if self.admission.was_admitted(id) || self.uncounted.contains(id) {
-                    Reason::NotRecordedBeforeClose
-                } else {
-                    Reason::Late
-                };
+                let reason = get_absence_reason(
+                    self.admission.was_admitted(id) || self.uncounted.contains(id),
+                );
                 return is_complete.then_some(Answer::Refused(reason));
             };
             let receipt = execution.get_receipt(index)?;
@@ -550,7 +531,7 @@ impl Ingress {
             storage,
             delay: (storage.filter(|_| !peers.is_isolated(context)))
                 .and_then(|_| self.delay_certifier.get_certificate(context)),
-            ..sign_answers(context, context.round, waiter.kind, items)
+            ..create_refuser(context, context.round, waiter.kind).sign_answers(items)
         }
     }
 }
@@ -614,29 +595,11 @@ fn create_recovering_error() -> ApiError {
     )
 }
 
-/// Adds this node's signature on the refusals among `items`.
-fn sign_answers(
+fn create_refuser(
     context: &Context,
     round: RoundId,
     kind: ItemKind,
-    items: Vec<(ItemId, Answer)>,
-) -> Answers {
-    let get_refusal = |(id, answer): &(ItemId, Answer)| match answer {
-        Answer::Refused(reason) => Some((*id, *reason)),
-        Answer::Duplicate { .. } => Some((*id, Reason::Duplicate)),
-        _ => None,
-    };
-    let refused: Vec<_> = items.iter().filter_map(get_refusal).collect();
-    let refusal = (!refused.is_empty()).then(|| {
-        context.sign(Refusal {
-            round,
-            scope: RefusalScope::Items(kind, refused),
-        })
-    });
-    Answers {
-        items,
-        refusal,
-        storage: None,
-        delay: None,
-    }
+) -> Refuser<impl FnOnce(Refusal) -> Signed<Refusal>> {
+    let sign = Some(|refusal| context.sign(refusal));
+    Refuser { round, kind, sign }
 }
