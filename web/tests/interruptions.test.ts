@@ -64,6 +64,17 @@ after(async () => {
   await browser.close();
 });
 
+test("typing continues in its input when a bid from another device is found", async () => {
+  const page = await openCarrierPage("D", delayRecords);
+  const input = page.getByLabel("Price for lane L101");
+  await input.pressSequentially("11");
+  releaseRecords();
+  await waitForText(getRow(getCard(page, "Prices"), "L100"), "Sent");
+  await page.keyboard.type("00");
+  assert.equal(await input.inputValue(), "1100");
+  await page.context().close();
+});
+
 test("an open page keeps sending after an outage of more than an hour", async () => {
   const page = await openCarrierPage("C", (page) => page.clock.install());
   await page.route(UPLOADS, (route) => route.abort());

@@ -144,19 +144,33 @@ test("a browser with saved bids shows those of another device, also on request",
   await page.getByRole("progressbar").waitFor({ state: "hidden" });
 });
 
-test("prices that were not sent are named when bidding ends", async () => {
+test("no bid of a cancelled round is shown as accepted", async () => {
   await page.reload();
   await unlockKey(page);
   assert.equal(await page.getByLabel("Price for lane L5").inputValue(), "1500.00");
-  await page.getByLabel("Price for lane L6").fill("1600");
   await committee.run("exchange cancel --round 1 --reason storm");
-  await waitForText(page, "Not sent before the close: 2 prices.");
-  await waitForText(page, "L5, L6");
-  assert.deepEqual(await findLayoutFaults(page, "missed"), []);
-});
-
-test("no bid of a cancelled round is shown as accepted", async () => {
+  await waitForBid(page, "L5", "Cancelled");
   await waitForText(page, "The round was cancelled, so none of these bids counts.");
   await waitForBid(page, "L1", "Cancelled");
   assert.equal(await getCard(page, "Your bids").locator(".badge.good, .figures").count(), 0);
+});
+
+test("prices that were not sent are named when bidding ends", async () => {
+  await committee.waitForRound(2);
+  await committee.run("exchange create --lanes lanes.csv --close +45s --claim-period 1h");
+  const stopExtending = committee.keepRoundOpen();
+  try {
+    await waitForText(page, "Bidding is open.");
+    await reviewPrice(page, "L5", "1500", "Encrypt, send later");
+    await waitForBid(page, "L5", "Not sent");
+    await page.reload();
+    await unlockKey(page);
+    assert.equal(await page.getByLabel("Price for lane L5").inputValue(), "1500.00");
+    await page.getByLabel("Price for lane L6").fill("1600");
+  } finally {
+    await stopExtending();
+  }
+  await waitForText(page, "Not sent before the close: 2 prices.");
+  await waitForText(page, "L5, L6");
+  assert.deepEqual(await findLayoutFaults(page, "missed"), []);
 });

@@ -178,8 +178,18 @@ export class PricesCard extends Observable {
     }
   }
 
+  /** Replaces the rows. A bid from another device can cause that while the carrier types a price. */
   #render(): void {
+    const { activeElement } = document;
+    const focused =
+      activeElement instanceof HTMLInputElement && activeElement.matches(".price") && activeElement;
     this.#table.setRows(this.session.round.lanes);
+    const input = focused && this.#table.element.querySelector<HTMLInputElement>(`#${focused.id}`);
+    if (input) {
+      input.value = focused.value;
+      input.focus({ preventScroll: true });
+      input.setSelectionRange(focused.selectionStart, focused.selectionEnd);
+    }
     this.#updateSummary();
   }
 
@@ -224,6 +234,7 @@ export class PricesCard extends Observable {
       );
     const feedback = createElement("span", { id: `feedback-${lane.index}` });
     const input = createElement("input", {
+      id: `price-${lane.index}`,
       className: "price",
       inputMode: "decimal",
       autocomplete: "off",
