@@ -12,7 +12,7 @@ processor time is the reliable one.
 | The simulator's tests | 33 min | 581 s. Two tests that looped over seeds on one thread took 458 and 392 s, and the next 292 s. |
 | The command's tests | 11 min | 275 s. They wait for closes and claim periods; the longest takes 155 s. |
 | The node's tests | 1 min | 82 s |
-| Lints, features and other toolchains | 38 min | |
+| Lints, features and other targets | 38 min | |
 | The page's build | 22 min | |
 | The browser tests | 5 min | 473 s |
 | The release build, which is new | 15 min | |
@@ -34,8 +34,10 @@ A whole run used 214 minutes of processor time, so the limit on 32 cores is 6.7 
 
 ## Wrong guesses
 
-- The page's build only computes, so it first had low priority. On the busy machine it then took 1,620 s, and the browser tests waited for it. With normal priority it took 444 s.
+- The page's build only computes, so it first had low priority. On the busy machine it then took 1,620 s, and the browser tests waited for it. With normal priority it took 444 s, but its dependencies were then already compiled.
 - At nice 15, the slowest seed took 385 of its 900 s. The steps now run at nice 10.
 - Linux groups each session's processes for scheduling, so `nice` has no effect between two terminals. The steps therefore get process groups, and no sessions.
 
-The lints, the page and the release still compile many dependencies once for each toolchain, and optimize procedural macros. That is the next cost to remove.
+A second run, at a load of 90 to 410 and with the tools and two build directories kept, took 25 minutes. Two browser tests failed in it, both after entering a price.
+
+The lints, the page and the release still compile many dependencies once for each build directory, and optimize procedural macros. That is the next cost to remove.

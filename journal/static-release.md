@@ -4,7 +4,7 @@ Installing a node needed Rust, and publishing the page needed npm.
 
 | Option | Outcome |
 |---|---|
-| musl | Not tried: its Rust standard library could not be installed here. It would avoid the LGPL and the resolver's problem below. |
+| musl | Not tried: its Rust standard library was assumed to be unavailable, but `rustup` later installed three other targets. It would avoid the LGPL and the resolver's problem below. |
 | glibc with `+crt-static` in `RUSTFLAGS` | Rejected: it replaces the flag that selects AVX-512, and shares nothing with other release builds. |
 | glibc, with the flag only for the last crate | Chosen: 55 MB with symbols |
 | A Cargo feature that embeds the template | Rejected: `--all-features` would then need npm. A build script reads `TALLY_PAGE_TEMPLATE`. |
