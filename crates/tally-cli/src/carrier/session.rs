@@ -75,7 +75,7 @@ pub struct Carrier {
     pub key: SigningKey,
     pub index: CarrierIndex,
     pub book: BidBook,
-    lock: Option<File>,
+    lock: Option<Arc<File>>,
 }
 
 impl Carrier {
@@ -344,7 +344,11 @@ impl Session {
     pub fn lock_carrier(&self) -> anyhow::Result<Carrier> {
         // A missing key gives a better message than a missing directory.
         self.directory.read_key()?;
-        let lock = self.directory.lock()?;
+        self.read_locked_carrier(Arc::new(self.directory.lock()?))
+    }
+
+    /// Does [`Self::lock_carrier`] for a caller that holds the directory's `lock`.
+    pub fn read_locked_carrier(&self, lock: Arc<File>) -> anyhow::Result<Carrier> {
         Ok(Carrier {
             lock: Some(lock),
             ..self.read_carrier()?

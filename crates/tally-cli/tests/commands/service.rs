@@ -83,6 +83,7 @@ impl Service {
             token: workspace.read_text("service/token").trim().to_owned(),
             client: reqwest::Client::builder()
                 .no_proxy()
+                .timeout(Duration::from_secs(120))
                 .build()
                 .expect("a client"),
             runtime: Runtime::new().expect("a runtime"),
@@ -389,6 +390,71 @@ fn schedules_survive_a_crash_and_one_carriers_trouble_delays_no_other() {
             "{id}"
         );
     }
+}
+
+#[cfg(unix)]
+#[test]
+fn more_stalled_carriers_than_step_permits_block_no_other() {
+    let workspace = open_round_with_lanes(&CARRIER_IDS, "--close +1h", "");
+    workspace.write_file("prices.csv", "lane_id,price\n007,300\n");
+    workspace.run_command("carrier prepare prices.csv --directory A", 0);
+    let mut entries = fs::read_dir(workspace.get_path("A/rounds"))
+        .unwrap()
+        .flatten();
+    let book = entries.find(|entry| entry.path().extension().unwrap() == "bids");
+    let book_name = book.unwrap().file_name();
+    for index in 0..70 {
+        let name = format!("service/carriers/{index}");
+        workspace.run_command(&format!("carrier init {index} --directory {name}"), 0);
+        let directory = workspace.get_path(&name);
+        fs::create_dir(directory.join("rounds")).unwrap();
+        fs::write(directory.join("rounds").join(&book_name), "").unwrap();
+        // A read of a pipe without a writer never returns, like one of an unreachable network disk.
+        let entry_path = directory
+            .join("rounds")
+            .join(&book_name)
+            .with_extension("entry");
+        assert!(
+            Command::new("mkfifo")
+                .arg(entry_path)
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    let service = Service::start(&workspace, &CARRIER_IDS);
+    service.wait_for_event((1, None, "round"), |_| true);
+    service.put_price((1, "B"), "300", "+3s", 200);
+    assert_eq!(service.wait_for_receipts(1, "B"), json!(["300.00"]));
+    for index in 0..70 {
+        let lock = File::open(workspace.get_path(&format!("service/carriers/{index}/lock")));
+        assert!(
+            lock.unwrap().try_lock().is_err(),
+            "carrier {index} has not stalled"
+        );
+    }
+}
+
+#[test]
+fn bids_without_a_verdict_do_not_delay_later_bids() {
+    let mut workspace = open_round_with_lanes(&CARRIER_IDS, "--close +1h", "");
+    let service = Service::start(&workspace, &CARRIER_IDS);
+    service.put_price((1, "A"), "300", "never", 200);
+    (3..=4).for_each(|node| workspace.stop_node(node));
+    service.put_price((1, "A"), "300", "now", 200);
+    wait_until(|| (service.get_bids("A")["unknown_count"] == 1).then_some(()));
+    let body = json!({ "bids": [{ "lane_id": "TIE", "price": "400" }], "send_at": "+1s" });
+    service.call_bids("PUT", (1, "A"), &body, 200);
+    wait_until(|| (service.get_bids("A")["unknown_count"] == 2).then_some(()));
+    // The end of the first transfer would have been reported.
+    let (_, events) = service.send_request("GET", "/v1/rounds/1/events", String::new());
+    assert!(!events.contains("no answer"), "{events}");
+    (3..=4).for_each(|node| workspace.restart_node(node));
+    assert_eq!(
+        service.wait_for_receipts(1, "A"),
+        json!(["300.00", "400.00"])
+    );
+    workspace.run_command("carrier verify --offline --directory service/carriers/A", 0);
 }
 
 #[test]

@@ -209,7 +209,7 @@ async fn get_round(
 /// Replace a carrier's unsent bids, and say when to send them.
 ///
 /// The response follows their encryption and a write to disk, and `bids` events report their verdicts.
-/// A repeated request never makes a second bid. While the carrier's bids are being sent, it waits.
+/// A repeated request never makes a second bid.
 #[utoipa::path(
     put, path = "/v1/rounds/{round}/carriers/{carrier_id}/bids",
     params(("round" = u64, Path), ("carrier_id" = String, Path)),
@@ -232,7 +232,7 @@ async fn put_bids(
     let guard = job.lock.clone().lock_owned().await;
     // The closure runs to its end even if the client disconnects.
     let replace = move |service: &Arc<Service>| {
-        let result = replace_bids(service, &round, &carrier, &request);
+        let result = replace_bids(service, &round, (&carrier, &job), &request);
         job.has_changed.notify_one();
         drop(guard);
         result

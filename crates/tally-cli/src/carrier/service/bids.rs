@@ -11,6 +11,7 @@ use tally_sheets::{DECOY, DecimalSeparator, Offer, parse_offer};
 use utoipa::ToSchema;
 
 use super::Service;
+use super::job::Job;
 use super::registry::ServedCarrier;
 use super::round::ServedRound;
 use crate::carrier::bid::{check_offers, describe_close, get_close_time};
@@ -136,7 +137,7 @@ fn takes_bids(round: &ServedRound, session: &Session) -> bool {
 pub fn replace_bids(
     service: &Service,
     round: &ServedRound,
-    served: &ServedCarrier,
+    (served, job): (&ServedCarrier, &Job),
     request: &BidsRequest,
 ) -> anyhow::Result<Vec<u8>> {
     let session = round.create_session(service, &served.directory);
@@ -151,7 +152,7 @@ pub fn replace_bids(
     }
     let offers = request.parse_offers(round)?;
     let send_time = request.parse_send_time(get_close_time(&session))?;
-    let mut carrier = session.lock_carrier()?;
+    let mut carrier = session.read_locked_carrier(job.lock_directory()?)?;
     ensure!(
         carrier.key.public_key() == served.public_key,
         "{} is not the key of carrier {:?} in {}",

@@ -2,21 +2,24 @@
 //!
 //! Each step reads what to do from the carrier's directory, so it also continues after a restart.
 
+use std::fs::File;
 use std::ops::Range;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use futures_util::future::OptionFuture;
 use tally_client::Report;
 use tally_protocol::{ItemKind, Timestamp, VerifiedRound};
 use tokio::sync::{Mutex, Notify};
+use tokio::task::JoinHandle;
 
-use super::Service;
 use super::error::{ErrorCode, ServiceError};
 use super::events::Payload;
 use super::registry::ServedCarrier;
 use super::round::{Progress, ServedRound, Stage};
+use super::{Service, lock_mutex};
 use crate::carrier::award_proof::ExportArguments;
 use crate::carrier::awards::check_awards;
 use crate::carrier::claim::{ClaimOptions, declare_saved_bids};
@@ -38,12 +41,18 @@ pub const STEP_PERMIT_COUNT: usize = 64;
 /// A step that takes longer goes on without its permit, so that slow carriers cannot block the others.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// A carrier's locked state while its bids are sent.
-struct Sending {
-    session: Session,
-    carrier: Carrier,
-    delivery: Option<Delivery>,
-    /// The time of the scheduled bids, unless `delivery` has them.
+/// A [`Delivery`] in flight. It has every bid of the carrier that was sent and has no verdict.
+struct Transfer {
+    reports: JoinHandle<Vec<Report>>,
+    /// Keeps the commands from signing the bids again before their verdicts are saved.
+    directory_lock: Arc<File>,
+}
+
+/// What a job waits for while the round takes bids.
+#[derive(Default)]
+struct Pending {
+    transfer: Option<Transfer>,
+    /// The time of the scheduled bids.
     send_time: Option<Timestamp>,
 }
 
@@ -51,8 +60,9 @@ pub struct Job {
     service: Arc<Service>,
     round: Arc<ServedRound>,
     carrier: Arc<ServedCarrier>,
-    /// A step or a request holds this, so that they queue instead of failing at the directory's lock.
+    /// A step or a request holds this, while it changes the carrier's files. A transfer does not.
     pub lock: Arc<Mutex<()>>,
+    directory_lock: std::sync::Mutex<Weak<File>>,
     /// Notified when a request may have changed the schedule.
     pub has_changed: Notify,
 }
@@ -72,6 +82,7 @@ impl Job {
             round: round.clone(),
             carrier: carrier.clone(),
             lock: Arc::default(),
+            directory_lock: std::sync::Mutex::default(),
             has_changed: Notify::new(),
         }
     }
@@ -102,13 +113,25 @@ impl Job {
         self.append_event(Payload::Bids(summary))
     }
 
-    /// Locks the carrier's state, and releases the scheduled bids if it is time. Bids without a verdict
-    /// are released again in any case.
-    fn start_sending(&self, close_time: Timestamp) -> anyhow::Result<Option<Sending>> {
-        let Some(session) = self.create_session() else {
-            return Ok(None);
+    /// Returns the lock of the carrier's directory, which the holder of [`Self::lock`] shares with a transfer.
+    pub fn lock_directory(&self) -> anyhow::Result<Arc<File>> {
+        let mut shared = lock_mutex(&self.directory_lock);
+        let lock = match shared.upgrade() {
+            Some(lock) => lock,
+            None => Arc::new(self.carrier.directory.lock()?),
         };
-        let (mut carrier, options) = (session.lock_carrier()?, SendOptions::default());
+        *shared = Arc::downgrade(&lock);
+        Ok(lock)
+    }
+
+    /// Starts to send the scheduled bids if it is time. Otherwise it resends the bids without a verdict,
+    /// unless the job `has_transfer` for them. All carriers may send at once, so a transfer takes no thread.
+    fn start_sending(&self, close_time: Timestamp, has_transfer: bool) -> anyhow::Result<Pending> {
+        let Some(session) = self.create_session() else {
+            return Ok(Pending::default());
+        };
+        let (directory_lock, options) = (self.lock_directory()?, SendOptions::default());
+        let mut carrier = session.read_locked_carrier(directory_lock.clone())?;
         let schedule =
             (session.directory).read_schedule(&session.round, carrier.key.public_key())?;
         let mut send_time = None;
@@ -131,34 +154,44 @@ impl Job {
                 Delivery::release_items(&session, &mut carrier, kind, Some(close_time), &options)?;
             session.directory.remove_schedule(&session.round)?;
             delivery
+        } else if has_transfer {
+            None
         } else {
             Delivery::resume_items(&session, &mut carrier, kind, |_| true, &options)?
         };
-        Ok(Some(Sending {
-            session,
-            carrier,
-            delivery,
+        // A crash may have followed the verdicts. The schedule stands even if this fails.
+        if delivery.is_none()
+            && !has_transfer
+            && let Err(error) = self.report_bids(&session, &carrier)
+        {
+            (self.carrier.output).print_message(&format!("Warning: {error:#}."));
+        }
+        let transfer = delivery.map(|delivery| {
+            let client = session.client.clone();
+            let send = async move { delivery.send_submissions(&client, || ()).await };
+            Transfer {
+                reports: session.runtime.spawn(send),
+                directory_lock,
+            }
+        });
+        Ok(Pending {
+            transfer,
             send_time,
-        }))
+        })
     }
 
-    /// Saves and reports the verdicts of `reports`, and returns the time of the bids that are still unsent.
-    fn finish_sending(
-        &self,
-        sending: Sending,
-        reports: &[Report],
-    ) -> anyhow::Result<Option<Timestamp>> {
-        let Sending {
-            session,
-            mut carrier,
-            send_time,
-            ..
-        } = sending;
-        let output = &self.carrier.output;
-        if !reports.is_empty() {
-            save_verdicts(&session, &mut carrier, ItemKind::Bid, reports, output)?;
-        }
-        if carrier.book.has_duplicates() {
+    /// Saves and reports the verdicts of a transfer that held `directory_lock`.
+    fn finish_sending(&self, reports: &[Report], directory_lock: Arc<File>) -> anyhow::Result<()> {
+        let session = self
+            .round
+            .create_session(&self.service, &self.carrier.directory);
+        let (mut carrier, output) = (
+            session.read_locked_carrier(directory_lock)?,
+            &self.carrier.output,
+        );
+        save_verdicts(&session, &mut carrier, ItemKind::Bid, reports, output)?;
+        // Getting the bids that count takes requests, which must not delay scheduled bids.
+        if carrier.book.has_duplicates() && !carrier.book.has_unsent_bids() {
             self.append_event(Payload::Bids(summarize_bids(
                 &session,
                 &mut carrier,
@@ -168,31 +201,8 @@ impl Job {
         self.report_bids(&session, &carrier)?;
         match carrier.book.has_undecided_items(ItemKind::Bid) {
             true => Err(create_unavailable_error("some bids have no answer")),
-            false => Ok(send_time),
+            false => Ok(()),
         }
-    }
-
-    /// All carriers may send at the same time, so the wait for the verdicts takes no thread.
-    async fn send_bids(
-        self: &Arc<Self>,
-        close_time: Timestamp,
-    ) -> Result<Option<Timestamp>, ServiceError> {
-        let Some(mut sending) = self
-            .run_queued(move |job| job.start_sending(close_time))
-            .await?
-        else {
-            return Ok(None);
-        };
-        let reports = match sending.delivery.take() {
-            Some(delivery) => {
-                delivery
-                    .send_submissions(&sending.session.client, || ())
-                    .await
-            }
-            None => Vec::new(),
-        };
-        self.run_queued(move |job| job.finish_sending(sending, &reports))
-            .await
     }
 
     /// Reports and removes a schedule whose time has passed while the service could not send.
@@ -265,11 +275,12 @@ impl Job {
         }
     }
 
-    /// Runs `step` on a thread, after the steps that other jobs have queued before.
+    /// Runs `step` on a thread, under [`Self::lock`], after the steps that other jobs have queued before.
     async fn run_queued<T: Send + 'static>(
         self: &Arc<Self>,
         step: impl FnOnce(&Self) -> anyhow::Result<T> + Send + 'static,
     ) -> Result<T, ServiceError> {
+        let _guard = self.lock.lock().await;
         let (permit, job) = (self.service.step_permits.acquire().await, self.clone());
         let mut result = pin!(self.service.run_blocking(move |_| step(&job)));
         if let Ok(result) = tokio::time::timeout(PERMIT_TIMEOUT, &mut result).await {
@@ -279,70 +290,96 @@ impl Job {
         result.await
     }
 
-    /// Does what is due at `progress`, and returns the time of the next step if it has one. It reports an
-    /// error unless that has the code `last_code`.
+    /// Does what is due at `progress`, and updates `pending`.
     async fn run_step(
         self: &Arc<Self>,
-        Progress { stage, close_time }: Progress,
-        last_code: Option<ErrorCode>,
-    ) -> Result<Option<Timestamp>, ErrorCode> {
-        let _guard = self.lock.lock().await;
-        let result = match stage {
-            Stage::Bidding | Stage::Closing => self.send_bids(close_time).await,
-            Stage::Cancelled => Ok(None),
-            _ => (self.run_queued(move |job| job.run_later_step(stage)).await).map(|()| None),
-        };
-        let error = match result {
-            Ok(send_time) => return Ok(send_time),
-            Err(error) => error,
-        };
-        let code = error.code;
-        if last_code != Some(code) {
-            let report_error = move |job: &Self| {
-                let message = format!("Warning: {}.", error.message);
-                let result = job.append_event(Payload::Error(error));
-                job.carrier.output.print_message(&message);
-                result
+        progress: Progress,
+        pending: &mut Pending,
+    ) -> Result<(), ServiceError> {
+        let (Progress { stage, close_time }, has_transfer) = (progress, pending.transfer.is_some());
+        pending.send_time = None;
+        if stage > Stage::Closing {
+            return match has_transfer || stage == Stage::Cancelled {
+                true => Ok(()),
+                false => self.run_queued(move |job| job.run_later_step(stage)).await,
             };
-            _ = self.run_queued(report_error).await;
         }
-        Err(code)
+        let started = self
+            .run_queued(move |job| job.start_sending(close_time, has_transfer))
+            .await?;
+        pending.send_time = started.send_time;
+        // An earlier transfer goes on uploading, and the new one gets the verdicts of both.
+        pending.transfer = started.transfer.or(pending.transfer.take());
+        Ok(())
+    }
+
+    async fn report_error(self: &Arc<Self>, error: ServiceError) {
+        let report = move |job: &Self| {
+            let message = format!("Warning: {}.", error.message);
+            let result = job.append_event(Payload::Error(error));
+            job.carrier.output.print_message(&message);
+            result
+        };
+        _ = self.run_queued(report).await;
     }
 
     /// Runs a step after each change and at each send time, and repeats it after an error.
     pub async fn run(self: Arc<Self>) {
         let mut receiver = self.round.progress.subscribe();
         _ = receiver.wait_for(Option::is_some).await;
-        let mut failure: Option<(ErrorCode, Instant)> = None;
-        loop {
-            let Some(progress) = *receiver.borrow_and_update() else {
-                return;
-            };
-            let result = self.run_step(progress, failure.map(|(code, _)| code)).await;
-            if progress.stage >= Stage::Awarded && matches!(result, Ok(_) | Err(ErrorCode::Failed))
-            {
-                return;
-            }
-            let failed_at = failure.map_or_else(Instant::now, |(_, time)| time);
-            failure = result.err().map(|code| (code, failed_at));
-            let (clock, intervals) = (
-                self.service.view.borrow().clock,
-                match progress.stage {
+        let (mut pending, mut failure) = (Pending::default(), None::<(ErrorCode, Instant)>);
+        while let Some(progress) = { *receiver.borrow_and_update() } {
+            let mut result = self.run_step(progress, &mut pending).await;
+            loop {
+                let code = result.as_ref().err().map(|error| error.code);
+                let failed_at = failure.map_or_else(Instant::now, |(_, time)| time);
+                match result {
+                    Err(error) => {
+                        let last = failure.replace((error.code, failed_at));
+                        if last.map(|(code, _)| code) != code {
+                            self.report_error(error).await;
+                        }
+                    }
+                    Ok(()) if pending.transfer.is_none() => failure = None,
+                    Ok(()) => {}
+                }
+                let is_final = matches!(code, None | Some(ErrorCode::Failed));
+                if progress.stage >= Stage::Awarded && pending.transfer.is_none() && is_final {
+                    return;
+                }
+                let intervals = match progress.stage {
                     Stage::Ended | Stage::Awarded => RETRY_INTERVALS,
                     _ => URGENT_RETRY_INTERVALS,
-                },
-            );
-            let wait_for_step = async {
-                match result {
-                    Ok(None) => std::future::pending().await,
-                    Ok(Some(send_time)) => clock.sleep_until(send_time).await,
-                    Err(_) => tokio::time::sleep(draw_retry_interval(failed_at, intervals)).await,
+                };
+                let clock = self.service.view.borrow().clock;
+                let send_time =
+                    OptionFuture::from(pending.send_time.map(|time| clock.sleep_until(time)));
+                let transfer = OptionFuture::from(
+                    pending
+                        .transfer
+                        .as_mut()
+                        .map(|transfer| &mut transfer.reports),
+                );
+                let reports = tokio::select! {
+                    Some(reports) = transfer => reports.unwrap_or_default(),
+                    Some(()) = send_time => break,
+                    () = tokio::time::sleep(draw_retry_interval(failed_at, intervals)), if code.is_some() => break,
+                    () = self.has_changed.notified() => break,
+                    _ = receiver.changed() => {
+                        failure = None;
+                        break;
+                    }
+                };
+                let Some(Transfer { directory_lock, .. }) = pending.transfer.take() else {
+                    break;
+                };
+                result = self
+                    .run_queued(move |job| job.finish_sending(&reports, directory_lock))
+                    .await;
+                // The step of a later stage has waited for the transfer, and gets the missing verdicts.
+                if progress.stage > Stage::Closing {
+                    break;
                 }
-            };
-            tokio::select! {
-                () = wait_for_step => {}
-                _ = receiver.changed() => failure = None,
-                () = self.has_changed.notified() => failure = None,
             }
         }
     }
