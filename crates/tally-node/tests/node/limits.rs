@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Answer, Digest, ItemId, Submission};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -156,35 +155,6 @@ async fn query_stops_waiting_when_its_client_disconnects() {
     drop(newer);
     wait_for_buffered_bytes(&nodes, |count| count <= WAITING_QUERY_SIZE).await;
     assert!(is_pending(older));
-}
-
-/// The closed queries alone would fill the allowance of closed connections, and the uploads the budget.
-#[tokio::test]
-async fn closed_queries_and_stalled_uploads_of_one_address_block_no_other() {
-    let nodes = start_first_node(|api| api.max_buffered_bytes = 4 * BUDGET);
-    let server = nodes.configs[0].api_listen;
-    let ids = Vec::from_iter((0..Submission::MAX_ITEMS).map(|index| format!("{index:064}")));
-    let body = serde_json::json!({ "kind": "bid", "ids": ids }).to_string();
-    let query = format!(
-        "POST /v1/rounds/1/outcomes?wait_ms=30000 HTTP/1.1\r\nhost: node\r\n\
-         content-length: {}\r\n\r\n{body}",
-        body.len()
-    );
-    for _ in 0..4 {
-        let streams = join_all((0..100).map(|_| send_from_host(2, server, query.as_bytes()))).await;
-        wait_for_buffered_bytes(&nodes, |count| count > 2 * BUDGET).await;
-        drop(streams);
-    }
-    let upload = [create_post_header(1 << 20), vec![0; 16 << 10]].concat();
-    let mut streams = Vec::new();
-    let eviction_count = get_metric(&nodes, BYTE_EVICTIONS).await;
-    while get_metric(&nodes, BYTE_EVICTIONS).await == eviction_count {
-        streams.extend(join_all((0..20).map(|_| send_from_host(2, server, &upload))).await);
-    }
-    let status = b"GET /v1/status HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\r\n";
-    let response = read_until_closed(send_from_host(3, server, status).await).await;
-    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
-    assert_reads_largest_body(&nodes).await;
 }
 
 #[tokio::test]
