@@ -26,8 +26,9 @@ on a machine with a load average of 130 to 320, so the CPU times say more than t
 | The same without huge pages | 5.2, 6.1, 6.2 | 2.1 + 2.5 | 8.5 | 1,165 | |
 | The same, with the quiet client | 5.6, 6.7, 6.8 and 5.1, 5.8, 5.9 | 2.4 + 2.8 and 2.2 + 2.6 | 9.8 and 11.1 | 1,137 and 1,082 | 1,010 |
 | Verdicts awaited without a thread; 64 steps at once | 4.0, 4.6, 4.7 and 4.3, 4.8, 4.9 | 1.7 + 1.5 and 2.1 + 1.5 | 9.0 and 9.8 | 572 and 525 | 260 and 239 |
+| Transfers outside the job's lock, at a load of 7 to 9 | 3.7, 4.4, 4.5 and 4.6, 5.3, 5.5 | 1.7 + 1.2 and 1.9 + 1.6 | 9.6 and 11.5 | 358 and 345 | 129 and 115 |
 
-The last two rows ran alternately, twice each. The limit on these cores is the nodes' 9 s divided by 3, or 3 s.
+The third and fourth rows ran alternately, twice each. The limit on these cores is the nodes' 9 to 11.5 s divided by 3, or 3 to 3.8 s.
 One more run of the second row, under a profiler that failed to attach and 2 s after a restart, took 15.6 s.
 
 - **Wrong guess:** three syncs for each saved book would dominate. A sync took 1 to 8 ms, and there was no I/O pressure. The cost was page faults: mimalloc gives each thread its own pages, and with huge pages that was 4 MB a carrier.
