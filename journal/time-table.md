@@ -83,3 +83,87 @@ The result needs only 14 nodes, so this tail delays it only when others have fai
 
 What do the changes of admission, the client, execution and decryption gain, and is a timely bid still lost with faults, with uneven
 traffic or in a larger round? Last-second and Thursday need the same 21 nodes. Marketplace needs 8 vCPUs a node, and 14 generators' machines.
+
+## The second table: `25a9470c` against 0.4.0
+
+All runs of this table used the same 21 machines, and the two builds alternated. Each build ran its own clients. There were six generators'
+machines, and twelve from the new build's run of seed 5102 on. *Paused* is five random nodes from 5 s before the close, with two more 300 ms away
+throughout. *Killed* is five at 2 s before it. Phases are for 50% and 90% of the nodes without a fault, and the last one. All 3,000 curves equalled
+the plaintext sums in each run.
+
+| Round | Seed | Build | Lost | Receipt p99 | Set closed | Every bid decided | Result certified | Limit | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|---|---|
+| Last-second | 5101 | 0.4.0 | **816** | 25 | 11.4 | 21.5, 22.0, 22.0 | 28.1, 30.9, 34.3 | 8.2 | 1.43; 3.2 |
+| | | New | Invalid, see below | | | | | | |
+| | 5102 | 0.4.0 | 0 | 23 | 9.8 | 20.0, 20.8, 21.1 | 26.7, 29.1, 34.0 | 8.5 | 1.24; 3.0 |
+| | | New | 0 | 17 | 8.5 | 14.4, 16.9, 17.6 | **17.6,** 23.6, 26.5 | 8.5 | 1.11; 2.7 |
+| | 5103 | 0.4.0 | **2,151** | 32 | 11.6 | 21.4, 22.4, 22.7 | 29.0, 33.6, 34.1 | 8.6 | 1.49; 3.6 |
+| | | New | 0 | 18 | 8.8 | 16.4, 18.2, 18.4 | **19.4,** 24.4, 25.4 | 8.6 | 1.11; 2.7 |
+| Paused | 5101 | 0.4.0 | **11,868,** held | 40 | 12.9 | 23.7, 31.6, 31.6 | 36.5, 36.5, 39.2 | 8.2 | 1.54; 4.8 |
+| | | New | **84** | 25 | 12.0 | 20.6, 23.3, 23.6 | 25.6, 26.4, 32.6 | 8.2 | 1.25; 2.9 |
+| Killed | 5101 | New | **2,340** | 32 | 22.3 | 24.4, 28.0, 28.0 | 29.7, 29.9, 30.7 | 8.2 | 1.40; 4.3 |
+| With `--uneven` | 4104 | New | **459** | 17 | 8.1 | 14.0, 14.7, 14.9 | 16.6, 18.6, 21.4 | 9.0 | 1.07; 2.5 |
+| Thursday, whose audit passed | 5104 | New | 0 | 1.17 | 2.3 | 0.4, 0.7, 0.7 | **3.5,** 3.6, 3.6 | 2.6 | 1.05; 1.1 |
+
+So the new build has two valid runs of Last-second against three of 0.4.0. Thursday's p99 was 1.17 s here and 1.19 s with `898bf0fe`, against 0.99 s in the first
+table. Those runs were on different machines, so whether that is a regression is open.
+
+Marketplace ran once, with `8e4f88e1` on 8 vCPUs a node: 3,000,000 bids of 150,000 carriers on 20,000 lanes, 500,000 of them in the last 11 s
+and 164,000 in one second. It lost none, with a p99 of 4.8 s, and its 20,000 curves were exact. The set closed at 3.2, every bid was decided at 3.5,
+4.1 and 4.1, and the result was certified at **6.1,** 6.5 and 7.6. The limit is 3.0, for links that carry 41,000 bids/s. The last page had the result 18 s later.
+
+| Window, median vCPUs | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thursday, the last 120 s, of 2 | 0.45 | 0.11 | 0.10 | 0.13 | 0.49 | 0.03 | 0.65 | 4% | 138 | 182 | 4,710 |
+| Until the closed set, at 2.4 | 0.55 | 0.10 | 0.03 | 0.06 | 0.29 | 0.05 | **0.94** | 1% | 8 | 1,041 | 503 |
+| Until the result, at 3.6 | 0.54 | 0.17 | 0.05 | 0.10 | 0.50 | 0.13 | 0.51 | 6% | 42 | 1,446 | |
+| Last-second 5102, the last 4 s, of 2 | 0.43 | 0.26 | 0.06 | 0.14 | **0.75** | 0.31 | 0.01 | 4% | 123 | 627 | 1,667 |
+| Until the closed set, at 8.5 | 0.47 | 0.09 | 0.27 | 0.12 | **0.70** | 0.29 | 0.00 | 9% | 459 | 434 | 5,384 |
+| Until the result, at 23.6 | **0.80** | 0.16 | 0.04 | 0.06 | 0.48 | 0.17 | 0.20 | 3% | 57 | 492 | 7,277 |
+| Killed, the last 4 s | 0.31 | 0.26 | 0.06 | 0.13 | **0.83** | 0.34 | 0.01 | 5% | 119 | 697 | 801 |
+| Until the closed set, at 22.4 | 0.48 | 0.24 | 0.11 | 0.10 | **0.71** | 0.29 | 0.03 | 4% | 167 | 742 | 5,294 |
+| Marketplace, the last 10 s, of 8 | **3.74** | 0.52 | 0.41 | 0.26 | 1.47 | 0.15 | 1.39 | 11% | 1,264 | 1,487 | 31,343 |
+| Until the closed set, at 3.2 | **4.55** | 0.31 | 0.59 | 0.27 | 1.12 | 0.49 | 0.46 | 22% | 1,105 | 3,182 | 49,079 |
+| Until the result, at 6.5 | **3.77** | 0.25 | 0.09 | 0.27 | 0.55 | 0.07 | 2.98 | 8% | 208 | 2,576 | 1,761 |
+
+### What stands in the way
+
+- **Thursday is at 1.4 times its limit,** with no tail.
+- **Last-second is at 2.1 to 2.3 times its limit, and the machines are still busy.** The tunnel, the kernel and the host take half of each until
+  the set closes. The spike has a third fewer requests, and the step from the last decided bid to the result takes 3 s instead of 7.
+- **The last nodes are again slower machines:** 19 CPU seconds for the workers against 15, with no idle time and fewer requests.
+- **Killed nodes lose bids on saturated machines.** All 24 generators lost some. Of the 2,340, at least 1,666 were `late`, and the uploads with the
+  rest had bids that were `not_recorded_before_close`. The other two runs with this fault lost 0, and 33 outside the invalid machine, so the loss varies widely.
+- **With paused nodes** the 84 were the ends of two uploads that started 1.5 s before the close.
+- **Uneven traffic** lost 1,130 bids with `898bf0fe`, all of brokers whose overlapping calls shared an uplink. With one queue a carrier, the 459 are of two
+  brokers with 72 and 79 small calls. My guess is that the queue costs each call a round trip; that was not traced.
+- From 7 to 3 s before the close the generators' CPU time triples while they send little. That is probably the pages opening spare connections, and it
+  overlaps the spike.
+
+### Runs of earlier builds, on other machines
+
+These show each step, but one run each cannot separate a gain from the hosts' noise.
+
+| Round, seed 4101 unless stated | Build | Lost | Set closed | Result | What followed |
+|---|---|---|---|---|---|
+| Last-second | `8e403d59` | 0 | 7.7 | 19.2 | |
+| Killed | `8e403d59` | 0 | **40.7** | 42.8 | Every bid was decided at 21 s. The wait for a stopped node's batches no longer starts after the backlog. |
+| Paused | `898bf0fe` | 373 | 11.4 | 26.0 | A long upload is pipelined again after its node pauses. |
+| With `--uneven`, 4104 | `8e403d59`; `898bf0fe` | 1,084; 1,130 | 6.9; 6.6 | 17.5; 16.8 | A carrier's transfers keep their order. |
+| Thursday, 4102, whose audit passed | `898bf0fe` | 0 | 2.3 | 3.9 | |
+
+### Invalid runs, and a wrong first reading
+
+In five runs one generators' machine fell seconds behind, or half a second in the first, and its clients lost thousands of bids. That looked like a regression
+until the losses were split by machine. The table of the generators' machines now shows their worst second and their steal.
+
+| Round | Build | That machine | Lost there | Lost elsewhere | Result |
+|---|---|---|---|---|---|
+| Last-second, with three generators' machines | `8e403d59` | 0.25 vCPUs idle | 8,420 | 0 | 17.5 |
+| Paused | `8e403d59` | 3.6 vCPUs of steal | 22,157 | 242 | 23.4 |
+| Last-second 5101 | New | 3.3 of steal | 20,569 | 0 | 14.5 |
+| The same, after replacing that machine | New | 3.0 of steal | 6,464 | 0 | 16.5 |
+| Killed | New | 4.9 of steal | 20,841 | 33 | 23.9 |
+
+All five had new builds, so the clients may also be more fragile on a starved machine. One run of 0.4.0 had 2.7 vCPUs of steal and lost nothing, and so did one of the
+new build with 3.5, at half the clients a machine. In the third row 9,321 bids still had no verdict 100 s after the close, so only 645 curves could be checked exactly.
