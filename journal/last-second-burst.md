@@ -1,0 +1,98 @@
+# Counting every timely bid of a last-second burst
+
+## Problem
+
+With 120,000 bids in 1.5 s at four nodes of two cores, 0.4.0 lost about 20,000 timely bids, without a hold. The uploads would have fit
+the links several times over. A node declined submissions once 64 MiB waited for screening, and the clients' queries used up its one
+network thread: in one run a node served 19,400 queries and 7,100 heartbeat streams for 6,600 uploads.
+
+## Method
+
+Four nodes of two cores, and separate TLS clients. The burst lasts 1.5 s and ends 1 s before the close, after 15,000 earlier bids. The machine's 32 vCPUs
+were shared with builds, at a load of 110 to 320. The nodes had priority, but their sibling threads were busy. So the figures below are one run each, and rank the
+changes only roughly.
+
+## Steps
+
+Each row includes those above it.
+
+| Change | Burst | Timely bids lost | Sent / payload |
+|---|---|---|---|
+| 0.4.0 | 120,000 | 17,769 | 2.53 |
+| The screening queue overflows; a quiet period; queries name the silent node | 120,000 | 0 | 1.13 |
+| | 240,000 | 71,897 | 1.82 |
+| Batched signatures on their own thread; batches free the requests' buffers | 180,000 | 18,426 | 1.83 |
+| The heap is faulted in; admitted ids in a hash set | 180,000 | 0 | 1.16 |
+| | 240,000, seeds 1 and 2 | 37,088; 24,605 | 1.86; 1.83 |
+| One request a carrier | 240,000, seed 2 | 24,319; 42,971; 28,812 | 1.94; 1.83; 1.68 |
+| No purge of free pages in the last 20 s | 240,000, seeds 1 and 2 | 0; 7,918 | 1.14; 1.56 |
+
+The three changes of the second row were not measured apart, nor were the pairs in later rows.
+
+**Zeroing pages was the largest cost:** 45% of the time of the network and replica threads at first, 30% after batches had stopped keeping two copies, and 19% with the
+heap faulted in. Then it returned, and hid the gain of one request a carrier. I suspected the allocator's size classes. The cause was the guard against floods: 9,300 connections
+held 212 MB of the API's budget, which counts as memory pressure, so the node returned every free page at the peak. In the last 20 s a flood can now keep more memory.
+
+## Options
+
+**Telling a busy node from a failed one.**
+
+| Option | Outcome |
+|---|---|
+| Wait 1 s before asking | Not built. A bid that has 1 s left and meets a paused node would be lost. |
+| TCP acknowledgements | A paused process's kernel sends them too. |
+| **Ask the peers** | Built. The query names the silent node, and the asked one waits while it hears that node. Peers hear the replica's thread, which a busy API does not delay. |
+
+The wait first applied to every overdue upload, which gave a silent censor 0.7 s more. And a fixed 400 ms before asking further nodes lost 10 of 2,000 bids
+to paused nodes with 1.2 s left. Both waits now end 0.8 s before the deadline at the latest.
+
+**When a client is quiet.**
+
+| Option | Outcome |
+|---|---|
+| Always, once acknowledged | Not built. One censor would suffice at any time. |
+| In the last 3 s, without a proof | 57,932 lost against 71,897, both beyond the cliff. Dropped, since it gives way to censors without an overload. |
+| **In the last 5 s, with a delay certificate** | Built. In such an overload one malicious entry node can now withhold a bid, where it took two. Arrival certificates are the way to close that. |
+
+My first version took any certificate that verified. A model that reviewed it saw that last week's would do: six censors then made 31 of 200 bids late in the
+committee model. The period is now at most six times the delay that the certificate still proves.
+
+**One request a carrier.** Submissions of 96 kB showed what it could gain: 2,123 and 32 lost, against 37,088 and 24,605. But a slow uplink would lose 30 bids at the
+deadline in place of 10. Answers for every part of a pipeline would have changed the API. So two submissions share the existing pipelined request, and the earlier one
+asks for its receipts once the last has its own. Behind a buffering proxy that counted 1,921 bids where the test requires 2,000, so it applies to direct connections only.
+
+**Dropped.**
+
+- Two network threads on two cores took 2.3 s of CPU for a burst that one served in 1.3 s, and delayed the result from 10 to 15 s.
+- Three warm connections in place of five would save about 0.4 connections a page. They lost 1 of 95 bids of the last second to seven paused nodes. The warm-ups remain the
+  largest part of a node's requests in a burst on separate machines.
+
+## What separate machines then showed
+
+[Those runs](time-table.md) found three more causes.
+
+| Loss | Cause | In the committee model |
+|---|---|---|
+| The tails of long uploads to a paused node | Each submission of the pipeline asked for itself, and then went through the window, which a busy node opens slowly | 8,526 of 9,200 counted before, and all after |
+| 1,130 bids of brokers | A carrier's transfers shared its uplink, and all ended late | 80 of the first transfer's 200 before, and all after |
+| 459 bids of brokers with over 70 small transfers | My first queue made each wait for the one before, which cost a round trip | 500 of 1,200 before, and all once only a long upload makes others wait. Not repeated on machines. |
+| 2 bids that were sent 5 s early | Probably my own rule that only the oldest submission asks about a silent node, which also applied when that one was stored | Not reproduced as a loss. Copies later than 1.7 s fell from 14 to 4 of about 100. |
+
+## A client for many carriers
+
+A flood of invalid bids made a pooled client lose over half of its valid ones. I would have guessed at the shared backoff after `quota_exceeded`, and removing that
+changed nothing. The client checked each refused proof while it held the lock on the nodes' health. It now checks evidence first. Both changes are kept.
+
+## Late bids with the wrong reason
+
+A saturated node acknowledged an upload when it had read it, and a client whose estimate of the deadline was late took that as proof of a timely arrival. This is from reading;
+the run was not repeated. The acknowledgement now follows admission.
+
+## What stands in the way
+
+- **Beyond the cliff the round is not held.** A node counts as serving while its listen queue empties, which it still does when uploads are read over a second late.
+- Such a node could judge an upload by the kernel's time of its last packet, and so have the grace period to read it. That was not built.
+- **Five nodes that are killed 2 s before the close** lost 0, 33 and 2,340 bids in three runs. Most of the 2,340 had been acknowledged, and were not uploaded again in time. The cause is
+  not traced. The quiet period gives such a bid no second holder, so it may contribute. Arrival certificates would let the carrier send it after the deadline.
+- On 2 vCPUs with five nodes paused, the others have no idle time, and a failover in the last 1.5 s can still be too slow.
+- The delivery code has no import cycle any more, but grew from 2,860 to 3,308 lines. The delay certificate, the holder check and the rate probe can go only once arrival certificates exist.
