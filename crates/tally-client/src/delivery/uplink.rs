@@ -15,6 +15,8 @@ use crate::{RequestId, SUBMISSION_SIZE};
 /// One submission is on the wire while the acknowledgement of the previous one returns.
 const MIN_WINDOW: usize = SUBMISSION_SIZE + SUBMISSION_SIZE / 2;
 const MAX_WINDOW: usize = 8 << 20;
+/// A shorter upload makes no later transfer wait, unless the uplink is known to be slow.
+const LONG_UPLOAD_SIZE: usize = 8 * SUBMISSION_SIZE;
 /// The window holds what the uplink carries in this time and two round trips. It exceeds the time to
 /// a receipt, because a proxy that buffers responses delays acknowledgements until then.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
@@ -116,9 +118,14 @@ impl Uplink {
         self.get_flight_size() + size < self.window && !self.is_yielding
     }
 
-    /// Returns whether an upload of a later transfer would delay more than one window of this one's.
+    /// Returns whether the rest of the upload is long enough for later transfers to wait. Each wait leaves
+    /// the uplink idle for a round trip.
     pub fn is_needed(&self) -> bool {
-        (self.is_yielding || !self.flights.is_empty()) && self.get_remaining_size() > self.window
+        let size = self.get_remaining_size();
+        let min_size = (self.estimated_rate).map_or(LONG_UPLOAD_SIZE, |rate| {
+            LONG_UPLOAD_SIZE.min((rate * WINDOW_DURATION.as_secs_f64()) as usize)
+        });
+        (self.is_yielding || !self.flights.is_empty()) && size > self.window.max(min_size)
     }
 
     /// Returns whether the node of the last upload is known to have no proxy. Its status can follow that upload.

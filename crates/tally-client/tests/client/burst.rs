@@ -179,3 +179,13 @@ fn later_transfers_of_a_carrier_do_not_make_an_earlier_one_late() {
         600
     );
 }
+
+/// The uplink carries them all in 1.6 s.
+#[test]
+fn many_small_transfers_of_a_carrier_do_not_cost_a_round_trip_each() {
+    let mut scenario = Scenario::new(60, ms(500));
+    (scenario.shared_profile, scenario.bid_count) = (Profile::Carrier, BID_COUNT);
+    scenario.uplink = Some(create_uplink(20_000));
+    (scenario.close, scenario.options.deadline) = (ms(2_700), Some(ms(2_700)));
+    assert_eq!(scenario.run().count_items(None), 60 * BID_COUNT);
+}
