@@ -88,6 +88,28 @@ changed nothing. The client checked each refused proof while it held the lock on
 A saturated node acknowledged an upload when it had read it, and a client whose estimate of the deadline was late took that as proof of a timely arrival. This is from reading;
 the run was not repeated. The acknowledgement now follows admission.
 
+## Result
+
+The same burst after 120,000 earlier bids, without other load and without priority. On the first machine the builds alternated, with one seed. The second is the machine of the
+steps above, with three seeds.
+
+| Machine | Build | Burst | Timely bids lost | Sent / payload | Result, s |
+|---|---|---|---|---|---|
+| First | 0.4.0 | 120,000 | 35,894; 33,711; 26,489 | 2.04 to 2.09 | 20, 18, 20 |
+| | `9d4dd55c` | 120,000 | **0; 0; 0** | 1.10 to 1.15 | 24, 18, 18 |
+| | 0.4.0 | 240,000 | 152,614; 137,223; 156,229 | 2.52 to 2.86 | 33, 46, 28 |
+| | `9d4dd55c` | 240,000 | **1,496; 28; 2,435** | 1.35 to 1.54 | 52, 50, 95 |
+| Second | `152023eb` | 120,000 | **0; 0; 0** | 1.07 | 5.4, 6.2, 5.6 |
+| | | 240,000 | **47,769; 41,526; 67,401** | 2.06 to 2.48 | 19, 18, 20 |
+
+No result was held. The run of 95 s waited 558 s for its host's processors. At 240,000, the new build's result is later, with about 1.7 times as many bids to verify.
+
+I expected the idle second machine to do better than it had under load, and it did worse. The cause is not established. These runs have eight times as many earlier bids, which may use up the
+faulted-in pages before the burst, and the earlier profiles were dominated by page faults. So the cliff lies between 120,000 and 240,000, or 20,000 and 40,000 bids a second at one node.
+
+Several runs on separate machines suggested that the new client suffers more on a starved machine. With one of four generators stopped for 0.7 s in every 0.76 s around the close, it lost
+3,744 bids and 0.4.0 lost 4,155, and every bid had a verdict. That is one pair, and it does not explain the 9,321 bids without a verdict in one of those runs.
+
 ## What stands in the way
 
 - **Beyond the cliff the round is not held.** A node counts as serving while its listen queue empties, which it still does when uploads are read over a second late.
