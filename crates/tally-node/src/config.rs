@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_protocol::{Committee, NodeId, Submission};
+use tally_protocol::{Committee, NodeId, PublicKey, Submission};
 use tally_replica::{Backend, Limits, Policy};
 
 /// The name of the identity file in the key directory.
 pub const IDENTITY_FILE_NAME: &str = "identity";
+
+/// The name of the key file in the key directory of a machine other than the coordinator.
+pub const MACHINE_KEY_FILE_NAME: &str = "machine-key";
 
 /// A configuration file that describes every setting and shows its default.
 pub const SAMPLE_CONFIG: &str = include_str!("../node.sample.toml");
@@ -42,7 +45,15 @@ pub struct NodeConfig {
     pub abandoned_round: Option<u64>,
     /// A replaced committee's round of which the exchange has confirmed that it did not end.
     pub unfinished_round: Option<u64>,
-    /// The `host:port` to dial for a node, instead of its `peer_address` in the committee file.
+    /// The machine number of shard 0, 1 and so on. Further shards go to each machine in turn.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shard_machines: Vec<u8>,
+    /// The firm's machines 2 and up. Machine 1 is the coordinator, which alone has this setting.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub machines: Vec<MachineConfig>,
+    /// The firm's coordinator, if this process is one of its other machines.
+    pub coordinator: Option<CoordinatorConfig>,
+    /// The `host:port` to dial for a node's machine with this machine's number, instead of its `peer_address`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<u8, String>,
     /// The public API's TLS files and limits.
@@ -57,6 +68,30 @@ pub struct NodeConfig {
     /// The replica's limits and timeouts.
     #[serde(default)]
     pub limits: Limits,
+}
+
+/// One `[[machines]]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineConfig {
+    /// The public key of its [`MACHINE_KEY_FILE_NAME`].
+    pub public_key: PublicKey,
+    /// The `host:port` at which other firms reach its `peer_listen`.
+    pub peer_address: String,
+    /// The base URL at which clients reach its `api_listen`.
+    pub api_url: String,
+    /// A PEM file with a certificate to trust for `api_url`, if no public authority issued the server's.
+    pub api_certificate: Option<PathBuf>,
+}
+
+/// The `[coordinator]` table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// The firm's `public_key` in the committee file.
+    pub public_key: PublicKey,
+    /// The `host:port` to dial, instead of the firm's `peer_address` in the committee file.
+    pub address: Option<String>,
 }
 
 /// The `[api]` table.
@@ -134,6 +169,9 @@ impl NodeConfig {
             network_thread_count: None,
             abandoned_round: None,
             unfinished_round: None,
+            shard_machines: Vec::new(),
+            machines: Vec::new(),
+            coordinator: None,
             peer_addresses: BTreeMap::new(),
             api: ApiConfig::default(),
             retention: RetentionConfig::default(),
@@ -165,7 +203,9 @@ impl NodeConfig {
             &mut self.data_directory,
         ];
         let optional = [&mut self.api.tls_certificate, &mut self.api.tls_key];
-        for path in required.into_iter().chain(optional.into_iter().flatten()) {
+        let pinned = (self.machines.iter_mut()).map(|machine| &mut machine.api_certificate);
+        let optional = optional.into_iter().chain(pinned).flatten();
+        for path in required.into_iter().chain(optional) {
             *path = base.join(&*path);
         }
     }
@@ -188,6 +228,19 @@ impl NodeConfig {
              api.tls_key, or set api.is_behind_proxy if a proxy terminates TLS",
             self.api_listen
         );
+        ensure!(
+            self.coordinator.is_none()
+                || self.machines.is_empty() && self.shard_machines.is_empty(),
+            "machines and shard_machines belong in the coordinator's configuration, but this one \
+             has a [coordinator] table"
+        );
+        let machine_count = self.machines.len() + 1;
+        for &number in &self.shard_machines {
+            ensure!(
+                (1..=machine_count).contains(&number.into()),
+                "shard_machines names machine {number}, but the firm has machines 1 to {machine_count}"
+            );
+        }
         let largest = u32::MAX as usize;
         for (name, value, lowest, highest) in [
             ("worker_count", self.worker_count.unwrap_or(1), 1, 1024),
@@ -235,6 +288,11 @@ impl NodeConfig {
     /// The path of the identity file.
     pub fn identity_path(&self) -> PathBuf {
         self.key_directory.join(IDENTITY_FILE_NAME)
+    }
+
+    /// The path of the key file of a machine other than the coordinator.
+    pub fn machine_key_path(&self) -> PathBuf {
+        self.key_directory.join(MACHINE_KEY_FILE_NAME)
     }
 
     /// Reads and checks the committee file.

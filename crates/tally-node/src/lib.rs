@@ -42,7 +42,10 @@ mod workers;
 
 pub use api::get_openapi_document;
 pub use clock::get_wall_time;
-pub use config::{ApiConfig, IDENTITY_FILE_NAME, NodeConfig, RetentionConfig, SAMPLE_CONFIG};
+pub use config::{
+    ApiConfig, CoordinatorConfig, IDENTITY_FILE_NAME, MACHINE_KEY_FILE_NAME, MachineConfig,
+    NodeConfig, RetentionConfig, SAMPLE_CONFIG,
+};
 pub use memory::MemoryState;
 pub use network::get_crypto_provider;
 pub use node::{Node, NodeSetup};
