@@ -51,6 +51,7 @@ mod shard;
 mod shard_replica;
 mod source;
 mod stack;
+mod summary;
 mod timer;
 
 pub use archive_plan::{
@@ -81,6 +82,7 @@ pub use resolver::Resolver;
 pub use seam::{ControlReport, ShardReport};
 pub use shard_replica::{ShardConfig, ShardReplica};
 pub use source::{BatchSource, CacheKey, CacheWrite};
+pub use summary::{Summary, SummaryStatement};
 pub use tally_crypto::Backend;
 
 // The test harness names this crate as an integration test does.
