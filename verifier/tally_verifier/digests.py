@@ -16,6 +16,7 @@ from .messages import (
     PointBytes,
     Terms,
     TermsV3,
+    TermsV5,
 )
 
 
@@ -39,7 +40,8 @@ def hash_manifest(manifest: Manifest) -> bytes:
         return compute_hash("tally v1 manifest", encode(manifest))
     leaves = [compute_hash("tally v2 roster entry", encode(each)) for each in manifest.carriers]
     omitted_roster = b"\1" + encode(len(leaves), U32) + compute_merkle_root(leaves)
-    terms = encode(manifest, TermsV3 if isinstance(manifest, TermsV3) else Terms)
+    schema = next(each for each in (TermsV5, TermsV3, Terms) if isinstance(manifest, each))
+    terms = encode(manifest, schema)
     return compute_hash("tally v2 manifest", manifest.PREFIX, terms, omitted_roster)
 
 

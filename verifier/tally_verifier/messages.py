@@ -141,8 +141,15 @@ class ManifestV4(ManifestV3):
 
 
 @dataclass(frozen=True)
-class ManifestV5(ManifestV4):
+class TermsV5(TermsV3):
+    shard_count: U8
+
+
+@dataclass(frozen=True)
+class ManifestV5(TermsV5):
     PREFIX: ClassVar[bytes] = b"TLM\x05"
+    roster_form: RosterForm
+    carriers: list[Carrier]
 
 
 Lane = LaneV2 | LaneV1

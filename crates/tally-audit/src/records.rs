@@ -7,9 +7,9 @@ use std::sync::Arc;
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, PublicKeySet, verify_complaint};
 use tally_protocol::{
-    Cancellation, Committee, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId,
-    NodeSet, Record, RecordBody, RoundEvents, RoundId, Signed, SignedProposal, Statement,
-    Timestamp, VerifiedRound, get_dkg_parameters, is_valid_withdrawal,
+    Cancellation, Committee, Conclusion, Delegation, Digest, ItemKind, LaneIndex, Manifest, Motion,
+    NodeId, NodeSet, PublicKey, Record, RecordBody, RoundEvents, RoundId, Signed, SignedProposal,
+    Statement, Timestamp, VerifiedRound, get_dkg_parameters, is_valid_withdrawal,
 };
 
 use crate::close::{CloseRecords, OutageHold};
@@ -78,6 +78,7 @@ pub(crate) fn check_records(
 fn describe_body(body: &RecordBody) -> &'static str {
     match body.split_attempt().1 {
         RecordBody::TransportKey { .. } => "transport key",
+        RecordBody::Delegate(_) => "delegation",
         RecordBody::Propose(_) => "relayed proposal",
         RecordBody::Approve(_) => "approval",
         RecordBody::Timeout(_) => "timeout",
@@ -108,6 +109,7 @@ struct RecordState<'a> {
     /// The one attempt of key generation that the archive holds.
     attempt: Option<u32>,
     transport_keys: BTreeMap<NodeId, (u32, PointBytes)>,
+    shard_keys: BTreeMap<NodeId, Vec<PublicKey>>,
     /// Fixed by the first dealing.
     parameters: Option<DkgParameters>,
     dealings: BTreeMap<NodeId, Arc<Dealing>>,
@@ -130,6 +132,7 @@ impl<'a> RecordState<'a> {
             end: EndRecords::default(),
             attempt: None,
             transport_keys: BTreeMap::new(),
+            shard_keys: BTreeMap::new(),
             parameters: None,
             dealings: BTreeMap::new(),
             disqualified_dealers: NodeSet::default(),
@@ -162,6 +165,7 @@ impl<'a> RecordState<'a> {
             RecordBody::TransportKey { sequence, key } => {
                 return self.apply_transport_key(node, *sequence, key);
             }
+            RecordBody::Delegate(delegation) => return self.apply_delegation(node, delegation),
             RecordBody::Propose(proposal) => return self.apply_proposal(proposal),
             RecordBody::Dealing(bytes) => return self.apply_dealing(node, bytes),
             RecordBody::Complaint { dealer, proof } => {
@@ -197,6 +201,17 @@ impl<'a> RecordState<'a> {
                 "has sequence {sequence}, but follows one with sequence {previous}"
             )),
             _ => Ok(()),
+        }
+    }
+
+    fn apply_delegation(&mut self, node: NodeId, delegation: &Delegation) -> Result<(), String> {
+        let manifest = self.manifest.as_ref().ok_or("precedes the manifest")?;
+        let shard_count = manifest.shard_count;
+        let keys = (delegation.verify(self.committee, self.round_id, node, shard_count))
+            .ok_or_else(|| format!("does not verify for a shard_count of {shard_count}"))?;
+        match self.shard_keys.insert(node, keys) {
+            Some(_) => Err("is its second one".to_owned()),
+            None => Ok(()),
         }
     }
 
@@ -371,6 +386,12 @@ impl<'a> RecordState<'a> {
         if certified.transport_keys != self.list_transport_keys() {
             let cause = "the certified transport keys are not those that the nodes published";
             return Err(report_round(cause.to_owned()));
+        }
+        for (node, keys) in self.committee.nodes().iter().zip(&certified.shard_keys) {
+            if keys != self.shard_keys.get(&node).map_or(&[][..], Vec::as_slice) {
+                let cause = "its certified shard keys are not those that it delegated";
+                return Err(report_node(node, cause));
+            }
         }
         if let Some(node) = certified
             .dealers

@@ -12,6 +12,7 @@ mod checkpoint;
 #[cfg(not(target_family = "wasm"))]
 mod clock;
 mod committee;
+mod delegation;
 pub mod encoding;
 mod ending;
 mod enrolment;
@@ -55,6 +56,7 @@ pub use committee::{
     Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member,
     Succession, SuccessionError, SuccessionKey,
 };
+pub use delegation::Delegation;
 pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use events::RoundEvents;

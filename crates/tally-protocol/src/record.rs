@@ -10,9 +10,9 @@ use tally_crypto::PointBytes;
 
 use crate::encoding::{PROTOCOL_VERSION, deserialize_bounded, hash, hash_encoded};
 use crate::{
-    Candidate, Checkpoint, Committee, Decision, Digest, Directive, Format, ItemKind, LaneIndex,
-    MAX_CHUNKS, Manifest, NodeId, NodeSet, ResultSummary, RoundId, ShardIndex, Signature,
-    SigningKey, Statement, Timestamp,
+    Candidate, Checkpoint, Committee, Decision, Delegation, Digest, Directive, Format, ItemKind,
+    LaneIndex, MAX_CHUNKS, Manifest, NodeId, NodeSet, ResultSummary, RoundId, ShardIndex,
+    Signature, SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -272,6 +272,8 @@ pub enum RecordBody {
     Directive(Directive),
     /// In the control log: the log of this shard has decided this. No archive has this record.
     Decision(ShardIndex, Decision),
+    /// The keys with which this node's shard replicas sign. It holds for every attempt of key generation.
+    Delegate(Delegation),
 }
 
 /// Returns the digest by which [`RecordBody::CheckShares`] names the `plaintext` of a

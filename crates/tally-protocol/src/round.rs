@@ -1,5 +1,7 @@
 //! A round's manifest and keys, as certified by the committee.
 
+use std::io;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,23 +11,23 @@ use tally_crypto::bid::{BidLayout, EncryptionKey};
 use tally_crypto::threshold::DkgParameters;
 use tally_crypto::{Backend, Context, PointBytes};
 
+use crate::delegation::{build_shard_committees, derive_delegated_key};
 use crate::encoding::{deserialize_bounded, hash};
 use crate::signature::verify_signatures;
 use crate::{
     CarrierIndex, Certificate, CertificateError, Committee, Digest, Format, LaneIndex, Manifest,
-    ManifestError, NodeSet, PublicKey, Reason, RoundId, ShardIndex, Signature, Statement,
-    Submission, SubmissionHeader,
+    ManifestError, NodeSet, PublicKey, Reason, RoundId, ShardIndex, Signature, SigningKey,
+    Statement, Submission, SubmissionHeader,
 };
 
 /// The output of key generation, bound to the manifest.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoundKeys {
     /// The round.
     pub round: RoundId,
     /// The digest of the original manifest.
     pub manifest: Digest,
     /// The transport key of each node, or `None` for a node that was left out.
-    #[borsh(deserialize_with = "deserialize_bounded::<{ NodeSet::CAPACITY }, _>")]
     pub transport_keys: Vec<Option<PointBytes>>,
     /// The nodes whose dealings were combined.
     pub dealers: NodeSet,
@@ -35,6 +37,54 @@ pub struct RoundKeys {
     pub key_set: Digest,
     /// The keys that bids are encrypted to.
     pub encryption_keys: Vec<PointBytes>,
+    /// For each node, the keys of its [`Delegation`](crate::Delegation), or none if it signs with its identity. The list is
+    /// empty in a round with one shard.
+    pub shard_keys: Vec<Vec<PublicKey>>,
+}
+
+/// Starts the encoding of keys with `shard_keys`. Any other starts with its round's number.
+const SHARDS_PREFIX: RoundId = RoundId(u64::MAX);
+
+impl BorshSerialize for RoundKeys {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (
+            (self.round, self.manifest, &self.transport_keys),
+            (self.dealers, self.confirmations),
+            (self.key_set, &self.encryption_keys),
+        );
+        match self.shard_keys.is_empty() {
+            true => fields.serialize(writer),
+            false => (SHARDS_PREFIX, fields, &self.shard_keys).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for RoundKeys {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut round = RoundId::deserialize_reader(reader)?;
+        let has_shards = round == SHARDS_PREFIX;
+        if has_shards {
+            round = RoundId::deserialize_reader(reader)?;
+        }
+        let keys = Self {
+            round,
+            manifest: <_>::deserialize_reader(reader)?,
+            transport_keys: deserialize_bounded::<{ NodeSet::CAPACITY }, _>(reader)?,
+            dealers: <_>::deserialize_reader(reader)?,
+            confirmations: <_>::deserialize_reader(reader)?,
+            key_set: <_>::deserialize_reader(reader)?,
+            encryption_keys: <_>::deserialize_reader(reader)?,
+            shard_keys: match has_shards {
+                true => deserialize_bounded::<{ NodeSet::CAPACITY }, _>(reader)?,
+                false => Vec::new(),
+            },
+        };
+        if has_shards && keys.shard_keys.is_empty() {
+            let message = "the round's keys have the prefix of shard_keys, but the list is empty";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(keys)
+    }
 }
 
 impl Statement for RoundKeys {
@@ -99,18 +149,22 @@ pub enum RoundError {
     /// The keys do not fit the manifest's parameters.
     #[error("invalid encryption keys: {0}")]
     Keys(String),
+    /// `shard_keys` does not fit the committee and the manifest.
+    #[error("the shard keys do not fit {0} nodes and a shard_count of {1}")]
+    ShardKeys(usize, NonZeroU8),
 }
 
 /// A round whose manifest and keys `threshold` nodes of the pinned committee have certified.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct VerifiedRound {
     committee: Committee,
     certified: CertifiedRound,
     digest: Digest,
     encryption_key: EncryptionKey,
     award_key: AwardKey,
+    shard_committees: Vec<Committee>,
     /// The only shard whose carriers are known, and the number of shards.
-    shard: Option<(ShardIndex, std::num::NonZeroU8)>,
+    shard: Option<(ShardIndex, NonZeroU8)>,
 }
 
 impl VerifiedRound {
@@ -130,9 +184,14 @@ impl VerifiedRound {
             .map_err(|error| RoundError::Keys(error.to_string()))?
             .with_win_proofs(manifest.format >= Format::V4);
         manifest.carriers.fill_caches();
+        let (digest, shard_count) = (keys.statement.get_digest(committee), manifest.shard_count);
+        let shard_committees =
+            build_shard_committees(committee, digest, shard_count, &keys.statement.shard_keys)
+                .ok_or(RoundError::ShardKeys(committee.node_count(), shard_count))?;
         Ok(Self {
             committee: committee.clone(),
-            digest: keys.statement.get_digest(committee),
+            digest,
+            shard_committees,
             encryption_key,
             award_key,
             shard: None,
@@ -150,7 +209,7 @@ impl VerifiedRound {
 
     /// Treats every carrier outside `shard` as unknown, so that no item counts in two shards.
     #[must_use]
-    pub fn with_shard(mut self, shard: ShardIndex, shard_count: std::num::NonZeroU8) -> Self {
+    pub fn with_shard(mut self, shard: ShardIndex, shard_count: NonZeroU8) -> Self {
         self.shard = Some((shard, shard_count));
         self
     }
@@ -158,6 +217,45 @@ impl VerifiedRound {
     /// The committee.
     pub fn committee(&self) -> &Committee {
         &self.committee
+    }
+
+    /// The number of shards.
+    pub fn shard_count(&self) -> NonZeroU8 {
+        self.manifest().shard_count
+    }
+
+    /// Returns every shard, in ascending order.
+    pub fn list_shards(&self) -> impl Iterator<Item = ShardIndex> + Clone + use<> {
+        (0..self.shard_count().get()).map(ShardIndex)
+    }
+
+    /// Returns the shard that takes the items of the carrier with `key`.
+    pub fn get_carrier_shard(&self, key: &PublicKey) -> ShardIndex {
+        ShardIndex::select(key, self.shard_count())
+    }
+
+    /// Returns the committee that signs the statements of `shard`. With one shard, that is the round's.
+    /// Panics if the round has no such shard.
+    pub fn get_shard_committee(&self, shard: ShardIndex) -> &Committee {
+        &self.shard_committees[usize::from(shard.0)]
+    }
+
+    /// Returns the committee that signs the statements about the items of the carrier with `key`.
+    pub fn get_carrier_committee(&self, key: &PublicKey) -> &Committee {
+        self.get_shard_committee(self.get_carrier_shard(key))
+    }
+
+    /// Returns the key with which the node with `identity` signs in the committee of `shard`. That is
+    /// `identity` itself if the round has one shard, or if its keys list no delegation of that node.
+    /// Panics if the round has no such shard.
+    pub fn derive_shard_key(&self, identity: &SigningKey, shard: ShardIndex) -> SigningKey {
+        match self
+            .get_shard_committee(shard)
+            .find_node(&identity.public_key())
+        {
+            Some(_) => identity.clone(),
+            None => derive_delegated_key(&self.committee, self.id(), identity, shard),
+        }
     }
 
     /// The round's number.

@@ -1,17 +1,43 @@
 //! What a control log and the logs of its shards tell each other (replication.md, section 5.6).
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 use crate::encoding::hash;
 use crate::{Digest, ItemKind, PublicKey, Timestamp};
 
 /// A shard, counted from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Hash,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct ShardIndex(pub u8);
+
+impl fmt::Display for ShardIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
 
 impl ShardIndex {
     /// Returns which of `shard_count` shards takes the items of the carrier with `key`.
     pub fn select(key: &PublicKey, shard_count: std::num::NonZeroU8) -> Self {
+        if shard_count.get() == 1 {
+            return Self(0);
+        }
         let number = u64::from_le_bytes(hash("tally v5 shard", key).0.as_chunks().0[0]);
         Self((number % u64::from(shard_count.get())) as u8)
     }

@@ -9,7 +9,7 @@ from ..crypto.bids import Ciphertext, verify_bid
 from ..crypto.decryption import Total
 from ..digests import build_lane_set, hash_bid_ids, hash_ciphertext
 from ..errors import attribute_errors, require
-from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, ManifestV3
+from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, TermsV3
 from ..round import VerifiedRound
 from .submissions import AcceptedItem, check_submissions
 
@@ -46,7 +46,7 @@ def check_ciphertexts(
 ) -> CountedBids:
     lane_count, size = len(round_.manifest.lanes), round_.layout.ciphertext_size
     with attribute_errors("10.1", "id digests"):
-        require(isinstance(round_.manifest, ManifestV3), "the round has no public archive")
+        require(isinstance(round_.manifest, TermsV3), "the round has no public archive")
         count = len(id_digests.digests)
         require(count == lane_count, f"there are {count}, expected {lane_count}")
     lanes: list[list[bytes]] = [[] for _ in range(lane_count)]

@@ -11,7 +11,7 @@ from ..crypto.bids import Ciphertext
 from ..crypto.ristretto import IDENTITY
 from ..digests import compute_award_rank, compute_hash, compute_merkle_root
 from ..errors import attribute_errors, require
-from ..messages import Claim, DeclarationSummary, ManifestV2, ManifestV3, PublishedResult
+from ..messages import Claim, DeclarationSummary, ManifestV2, PublishedResult, Terms
 from ..round import VerifiedRound
 from .bids import CountedBids
 from .claims import list_claimed_bids
@@ -20,7 +20,7 @@ from .structure import Archive
 
 def check_clearing_steps(round_: VerifiedRound, archive: Archive, result: PublishedResult) -> None:
     """archive.md 6.5."""
-    has_declarations = isinstance(round_.manifest, ManifestV2 | ManifestV3)
+    has_declarations = isinstance(round_.manifest, Terms)
     with attribute_errors("6.5", "clearing steps"):
         if archive.clearing_steps is None:
             require(not (has_declarations and archive.claims), "the entry is missing")
@@ -32,7 +32,7 @@ def check_clearing_steps(round_: VerifiedRound, archive: Archive, result: Publis
 
 def check_declarations(
     round_: VerifiedRound,
-    manifest: ManifestV2 | ManifestV3,
+    manifest: Terms,
     counted: CountedBids,
     archive: Archive,
     result: PublishedResult,
@@ -48,7 +48,7 @@ def check_declarations(
 
 
 def rank_declarers(
-    manifest: ManifestV2 | ManifestV3, seed: bytes, answers: dict[Claim, Ciphertext]
+    manifest: Terms, seed: bytes, answers: dict[Claim, Ciphertext]
 ) -> list[Claim]:
     """awards.md 6.2: the declarers, by lane and then by rank."""
     ranks = {}
@@ -65,7 +65,7 @@ def rank_declarers(
 
 
 def summarize_declarations(
-    manifest: ManifestV2 | ManifestV3,
+    manifest: Terms,
     counted: CountedBids,
     result: PublishedResult,
     answers: dict[Claim, Ciphertext],

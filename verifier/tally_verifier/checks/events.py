@@ -10,6 +10,7 @@ from ..messages import (
     Digest,
     Hold,
     ManifestV4,
+    ManifestV5,
     Propose,
     ResultSummary,
     ResultSummaryV4,
@@ -21,7 +22,7 @@ from .records import select_records
 
 def hash_events(committee: Committee, terms: Terms, records: list[SignedRecord]) -> bytes | None:
     """protocol.md 9.6. Return `None` unless the round has a manifest of version 4."""
-    if not isinstance(terms.manifest, ManifestV4):
+    if not isinstance(terms.manifest, ManifestV4 | ManifestV5):
         return None
     node_count, threshold = len(committee.node_keys), committee.threshold
     weak_quorum = min(2 * threshold - node_count, node_count - threshold + 1)

@@ -268,6 +268,7 @@ impl Fixture {
 
         let keys = PublicKeySet::combine(&parameters, &dealings).expect("there are enough dealers");
         let round_keys = certify_statement(RoundKeys {
+            shard_keys: Vec::new(),
             round: ROUND,
             manifest: digest,
             transport_keys,

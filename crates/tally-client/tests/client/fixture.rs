@@ -107,6 +107,7 @@ pub fn create_round_with_claim_period(
     };
     let mut rng = create_rng();
     let keys = RoundKeys {
+        shard_keys: Vec::new(),
         round,
         manifest: manifest.get_digest(),
         transport_keys: Vec::new(),

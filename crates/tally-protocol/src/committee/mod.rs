@@ -135,6 +135,27 @@ impl Committee {
         })
     }
 
+    /// Returns a committee without a chain, whose nodes have the same numbers and addresses. A node
+    /// for which `get_key` returns `None` keeps its identity.
+    pub(crate) fn replace_keys(
+        &self,
+        id: Digest,
+        get_key: impl Fn(NodeId) -> Option<PublicKey>,
+    ) -> Self {
+        let mut file = CommitteeFile::clone(&self.file);
+        for (member, node) in file.members.iter_mut().zip(1..) {
+            member.public_key = get_key(NodeId(node)).unwrap_or(member.public_key);
+            member.succession_key = None;
+        }
+        Self {
+            file: Arc::new(file),
+            id,
+            cache: Arc::default(),
+            predecessor: None,
+            succession: None,
+        }
+    }
+
     /// This committee's part of the file.
     pub fn file(&self) -> &CommitteeFile {
         &self.file

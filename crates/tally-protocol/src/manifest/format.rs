@@ -4,6 +4,7 @@
 //! manifest is always written in the version in which it was read.
 
 use std::io::{self, Read};
+use std::num::NonZeroU8;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -26,7 +27,7 @@ pub enum Format {
     /// Rounds of release 0.4.0, whose holds and adopted proposals are certified, and whose awards have
     /// proofs.
     V4 = 4,
-    /// Rounds whose result a plaintext check can prove.
+    /// Rounds that can have shards, and whose result a plaintext check can prove.
     V5 = 5,
 }
 
@@ -217,5 +218,6 @@ implement_encoding!(
     detail_names[MAX_DETAILS],
     lanes[MAX_LANES],
     bidder_list: V3 or BidderList::Public,
+    shard_count: V5 or NonZeroU8::MIN,
     carriers
 );

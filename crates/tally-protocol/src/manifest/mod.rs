@@ -5,6 +5,7 @@ mod format;
 mod roster;
 
 use std::collections::HashSet;
+use std::num::NonZeroU8;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -151,6 +152,8 @@ pub struct Manifest {
     pub lanes: Vec<Lane>,
     /// Who may learn on which lanes a carrier bid.
     pub bidder_list: BidderList,
+    /// The number of logs among which the carriers are divided.
+    pub shard_count: NonZeroU8,
     /// The roster.
     pub carriers: Roster,
 }
@@ -173,6 +176,7 @@ impl Default for Manifest {
             detail_names: Vec::new(),
             lanes: Vec::new(),
             bidder_list: BidderList::default(),
+            shard_count: NonZeroU8::MIN,
             carriers: Roster::default(),
         }
     }
@@ -204,6 +208,8 @@ impl Manifest {
     pub const MAX_LANES: usize = 50_000;
     /// The largest roster.
     pub const MAX_CARRIERS: usize = 500_000;
+    /// The largest `shard_count`.
+    pub const MAX_SHARDS: u8 = 16;
     /// The largest number of `detail_names`.
     pub const MAX_DETAILS: usize = 32;
     /// The longest identifier, location or title, in bytes.
@@ -227,6 +233,15 @@ impl Manifest {
             "min_bids is {min_bids}; expected at least {lowest}"
         );
         require!(self.grace_ms > 0, "grace_ms is 0");
+        let (shard_count, version) = (self.shard_count.get(), self.format as u8);
+        let max_shards = match self.format >= Format::V5 {
+            true => Self::MAX_SHARDS,
+            false => 1,
+        };
+        require!(
+            shard_count <= max_shards,
+            "shard_count is {shard_count}; the limit in version {version} is {max_shards}"
+        );
         validate_text("title", &self.title)?;
         self.get_layout()?;
         AwardKey::validate_public_keys(&self.award_key)

@@ -99,6 +99,7 @@ pub fn create_round(lane_count: usize) -> VerifiedRound {
     );
     let encode_multiple = |factor: u8| RistrettoPoint::mul_base(&Scalar::from(factor)).compress().0;
     let keys = RoundKeys {
+        shard_keys: Vec::new(),
         round: ROUND,
         manifest: manifest.get_digest(),
         transport_keys: [Some(3), None, Some(4), Some(5)]

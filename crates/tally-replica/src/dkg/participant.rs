@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Complaint, KeyShare, create_dealing, open_dealings};
-use tally_protocol::{NodeId, NodeSet, RecordBody, TimeoutPhase};
+use tally_protocol::{Delegation, NodeId, NodeSet, RecordBody, TimeoutPhase};
 
 use super::Secrets;
 use crate::context::Context;
@@ -34,6 +34,7 @@ enum Progress {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Task {
     RegisterKey(u32),
+    Delegate,
     Deal,
     Open(NodeSet),
     Confirm(NodeSet),
@@ -142,6 +143,7 @@ impl Participant {
                 self.publish_step(context, RecordBody::Timeout(phase));
             }
         }
+        let has_delegated = self.delegate_keys(context, ledger);
         let Some(parameters) = &state.parameters else {
             return self.register_key(context, ledger, secrets);
         };
@@ -173,7 +175,8 @@ impl Participant {
             return;
         };
         if secrets.get_key_share(dealers).is_some() {
-            let is_awaited = state.keys.is_none() && !state.confirmations.contains(node);
+            let is_awaited =
+                has_delegated && state.keys.is_none() && !state.confirmations.contains(node);
             if is_awaited && secrets.is_synced(context) && self.start(Task::Confirm(dealers)) {
                 self.publish_step(context, RecordBody::Confirm(dealers));
             }
@@ -198,6 +201,23 @@ impl Participant {
             let signature = context.sign(keys.statement.clone()).signature;
             context.publish_record(RecordBody::EndorseKeys(signature));
         }
+    }
+
+    /// Publishes the keys of this node's shard replicas. Returns `false` while the log lacks them.
+    fn delegate_keys(&mut self, context: &mut Context, ledger: &Ledger) -> bool {
+        let (node, state) = (context.node, &ledger.key_generation);
+        let Some(shard_count) = (ledger.terms.as_ref())
+            .map(|terms| terms.manifest.shard_count)
+            .filter(|count| count.get() > 1 && !state.delegations.contains_key(&node))
+        else {
+            return true;
+        };
+        if state.keys.is_none() && self.start(Task::Delegate) {
+            let (committee, identity) = (context.committee(), &context.config.identity);
+            let delegation = Delegation::new(committee, context.round, node, identity, shard_count);
+            context.publish_record(RecordBody::Delegate(delegation));
+        }
+        false
     }
 
     /// Registers this node's key, replacing one whose secret it has lost.

@@ -48,6 +48,7 @@ impl Harness {
             ..Manifest::default()
         });
         let statement = RoundKeys {
+            shard_keys: Vec::new(),
             round: ROUND,
             manifest: manifest.get_digest(),
             transport_keys: Vec::new(),

@@ -10,6 +10,9 @@
 //! 4. Once every recipient has confirmed the candidate set, or a quorum has and the wait has timed
 //!    out, the keys are final.
 //!
+//! In a round with shards, a node's first valid delegation counts if it precedes the final keys. A node
+//! confirms only after that, so every honest node that confirms has delegated keys.
+//!
 //! A wait has timed out when 7 nodes have said so, so no malicious node can cut it short.
 //!
 //! The recipients are fixed in step 2, so an attempt stalls if too many of them fail. When 7 nodes say
@@ -24,10 +27,12 @@ use tally_crypto::threshold::{
     Dealing, DkgParameters, PublicKeySet, is_valid_transport_key, verify_complaint,
 };
 use tally_protocol::{
-    Committee, Digest, NodeId, NodeSet, RoundId, RoundKeys, TimeoutPhase, get_dkg_parameters,
+    Committee, Delegation, Digest, NodeId, NodeSet, PublicKey, RoundId, RoundKeys, TimeoutPhase,
+    get_dkg_parameters,
 };
 
 use super::{Position, Terms};
+use crate::context::Context;
 
 /// The output of key generation.
 pub(crate) struct FinalKeys {
@@ -44,6 +49,8 @@ pub(crate) struct KeyGeneration {
     pub(super) records: Vec<Position>,
     /// Each node's latest key, with its sequence number.
     pub transport_keys: BTreeMap<NodeId, (u32, PointBytes)>,
+    /// Each node's shard keys and their record. They outlast a restart.
+    pub delegations: BTreeMap<NodeId, (Vec<PublicKey>, Position)>,
     timeouts: BTreeMap<TimeoutPhase, NodeSet>,
     pub parameters: Option<Arc<DkgParameters>>,
     /// The nodes whose one dealing has been logged, valid or not.
@@ -78,6 +85,29 @@ impl KeyGeneration {
         is_effective
     }
 
+    pub(super) fn add_delegation(
+        &mut self,
+        context: &Context,
+        terms: &Terms,
+        (node, position): (NodeId, Position),
+        delegation: &Delegation,
+    ) -> bool {
+        if self.keys.is_some() || self.delegations.contains_key(&node) {
+            return false;
+        }
+        let shard_count = terms.manifest.shard_count;
+        let keys = delegation.verify(context.committee(), context.round, node, shard_count);
+        keys.is_some_and(|keys| self.delegations.insert(node, (keys, position)).is_none())
+    }
+
+    fn list_shard_keys(&self, committee: &Committee, terms: &Terms) -> Vec<Vec<PublicKey>> {
+        let get_keys = |node| self.delegations.get(&node).map(|(keys, _)| keys.clone());
+        (committee.nodes().iter())
+            .filter(|_| terms.manifest.shard_count.get() > 1)
+            .map(|node| get_keys(node).unwrap_or_default())
+            .collect()
+    }
+
     pub(super) fn add_restart_request(
         &mut self,
         committee: &Committee,
@@ -90,7 +120,10 @@ impl KeyGeneration {
             && self.restart_requests.len() >= committee.weak_quorum()
         {
             tracing::warn!(attempt, "key generation has stalled; restarting it");
+            let delegations = std::mem::take(&mut self.delegations);
             *self = Self {
+                records: delegations.values().map(|(_, record)| *record).collect(),
+                delegations,
                 attempt: attempt + 1,
                 faulty_nodes: self.faulty_nodes,
                 ..Self::default()
@@ -214,6 +247,7 @@ impl KeyGeneration {
                 confirmations: self.confirmations,
                 key_set: Digest(key_set.digest()),
                 encryption_keys: key_set.encryption_keys(),
+                shard_keys: self.list_shard_keys(committee, terms),
             };
             self.keys = Some(FinalKeys {
                 statement,

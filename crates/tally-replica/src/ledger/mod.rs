@@ -240,6 +240,11 @@ impl Ledger {
                 Some(has_effect) => is_archived = has_effect,
                 None => return false,
             },
+            RecordBody::Delegate(delegation) => {
+                is_archived = (self.terms.as_ref()).is_some_and(|terms| {
+                    keys.add_delegation(context, terms, (node, position), delegation)
+                })
+            }
             RecordBody::RestartKeyGeneration(attempt) => {
                 keys.add_restart_request(context.committee(), node, *attempt)
             }
