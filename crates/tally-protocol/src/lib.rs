@@ -26,6 +26,7 @@ mod manifest;
 pub mod merkle;
 mod outcome;
 mod overview;
+mod placement;
 mod price;
 mod read_token;
 mod receipt_delay;
@@ -69,6 +70,7 @@ pub use outcome::{
     Answer, Answers, Outcome, OutcomeRoot, Reason, Receipt, ReceiptError, Refusal, RefusalScope,
 };
 pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_curve_tree};
+pub use placement::{Machine, Placement, PlacementError, Placements, SignedPlacement};
 pub use price::{Price, PriceError};
 pub use read_token::{ReadRequest, ReadToken};
 pub use receipt_delay::{DelayCertificate, ReceiptDelay};

@@ -8,6 +8,7 @@ mod decoders;
 mod fixture;
 mod manifest;
 mod merkle;
+mod placement;
 mod prices;
 mod results;
 mod signatures;
