@@ -14,7 +14,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::Admin;
 use crate::alarm_monitors::{monitor_certificate, monitor_key_generation};
-use crate::api::Api;
+use crate::api::{Api, Role};
 use crate::authenticator::Authenticator;
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_wall_time;
@@ -130,7 +130,7 @@ fn start_api_tasks(
         tokio::spawn(monitor_certificate(
             certificate,
             config.clone(),
-            api.identity.public_key(),
+            api.role.get_public_key(),
             api.metrics.alarms.clone(),
         ));
     }
@@ -239,7 +239,10 @@ impl Node {
         let authenticator = Authenticator::start(&inbox)?;
         let api = Api::new(
             &config.api,
-            (committee.clone(), identity.clone()),
+            (
+                committee.clone(),
+                Role::Coordinator(identity.clone().into()),
+            ),
             (inbox.clone(), authenticator.clone()),
             storage.clone(),
             inventory.clone(),
@@ -247,7 +250,7 @@ impl Node {
         );
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         start_api_tasks(&config, node, &api, api_tls.as_ref())?;
-        tokio::spawn(monitor_succession_key(api.clone()));
+        tokio::spawn(monitor_succession_key(storage.clone(), identity.clone()));
         tokio::spawn(enforce_retention(api.clone(), retention_period));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
@@ -440,11 +443,11 @@ async fn enforce_retention(api: Arc<Api>, period: Duration) {
 }
 
 /// Notices a succession key that is restored or lost while the node runs.
-async fn monitor_succession_key(api: Arc<Api>) {
+async fn monitor_succession_key(storage: Arc<Storage>, identity: SigningKey) {
     loop {
         tokio::time::sleep(SUCCESSION_KEY_INTERVAL).await;
-        let api = api.clone();
-        let result = run_blocking(move || api.storage.check_succession_key(&api.identity));
+        let (storage, identity) = (storage.clone(), identity.clone());
+        let result = run_blocking(move || storage.check_succession_key(&identity));
         if let Err(error) = result.await {
             tracing::warn!(
                 error = format!("{error:#}"),

@@ -65,6 +65,8 @@ define_json! {
         Overloaded,
         /// This node has admitted as much from the carrier as it will in this round. Retryable.
         QuotaExceeded,
+        /// Another machine of this node serves the request; its placement says which. Retryable.
+        WrongShard,
     }
 
     /// The body of every response with a status of 400 or more, except 412 and 416.
@@ -430,7 +432,8 @@ impl ErrorCode {
             | Self::NotAvailable
             | Self::Recovering
             | Self::Overloaded
-            | Self::QuotaExceeded => 503,
+            | Self::QuotaExceeded
+            | Self::WrongShard => 503,
         }
     }
 }

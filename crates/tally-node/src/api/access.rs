@@ -88,7 +88,7 @@ impl Api {
         };
         let request = ReadRequest {
             round,
-            node: self.identity.public_key(),
+            node: self.role.get_public_key(),
             path: uri.path(),
             expiry: token.expiry,
         };

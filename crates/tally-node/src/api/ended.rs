@@ -67,10 +67,13 @@ impl Api {
             return Ok(None);
         };
         self.check_not_abandoned(round_id)?;
+        let Some(identity) = self.role.identity().cloned() else {
+            return Ok(None);
+        };
         if self.storage.get_checkpoint(round_id).is_none() {
             return Err(create_unavailable_error("checkpoint", round_id));
         } else if self.check_not_cancelled(round_id).is_err() {
-            let answers = refuse_cancelled_items(&chain, &self.identity, round_id, kind, ids);
+            let answers = refuse_cancelled_items(&chain, &identity, round_id, kind, ids);
             return Ok(Some(answers));
         } else if self.inventory.is_expired(round_id) {
             return Ok(None);
@@ -85,7 +88,7 @@ impl Api {
             let (outcomes, files, received) = &*ended;
             let items = EndedItems {
                 round: &round.0,
-                identity: &api.identity,
+                identity: &identity,
                 outcomes,
                 source: &**files,
                 received,

@@ -27,7 +27,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::{Committee, RoundId, SigningKey};
+use tally_protocol::{Committee, PublicKey, RoundId, SigningKey};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
@@ -45,10 +45,37 @@ use crate::metrics::Metrics;
 use crate::storage::Storage;
 use crate::timings::TimingStore;
 
+/// Which of a node's processes this is.
+#[derive(Clone)]
+#[allow(dead_code, reason = "the host does not run further machines yet")]
+pub(crate) enum Role {
+    /// The one with the node's identity.
+    Coordinator(Arc<SigningKey>),
+    /// A further machine, which has only the identity's public key.
+    Machine(PublicKey),
+}
+
+impl Role {
+    pub fn identity(&self) -> Option<&SigningKey> {
+        match self {
+            Self::Coordinator(identity) => Some(identity),
+            Self::Machine(_) => None,
+        }
+    }
+
+    /// Returns the public key of the node's identity.
+    pub fn get_public_key(&self) -> PublicKey {
+        match self {
+            Self::Coordinator(identity) => identity.public_key(),
+            Self::Machine(public_key) => *public_key,
+        }
+    }
+}
+
 /// What the handlers share.
 pub(crate) struct Api {
     pub committee: Committee,
-    pub identity: SigningKey,
+    pub role: Role,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,
@@ -66,7 +93,7 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(
         config: &ApiConfig,
-        (committee, identity): (Committee, SigningKey),
+        (committee, role): (Committee, Role),
         (inbox, authenticator): (Arc<Inbox>, Arc<Authenticator>),
         storage: Arc<Storage>,
         inventory: Arc<Inventory>,
@@ -74,7 +101,7 @@ impl Api {
     ) -> Arc<Self> {
         let api = Arc::new(Self {
             committee,
-            identity,
+            role,
             timings: TimingStore::new(storage.get_data_directory()),
             inbox,
             authenticator,

@@ -51,7 +51,8 @@ type SendMessage = Arc<dyn Fn(NodeSet, Message) + Send + Sync>;
 pub(crate) struct Inventory {
     storage: Arc<Storage>,
     committee: Committee,
-    identity: SigningKey,
+    /// Only the coordinator's inventory has it.
+    identity: Option<SigningKey>,
     retention_period: Duration,
     states: Mutex<BTreeMap<RoundId, RoundState>>,
     attempts: Attempts,
@@ -80,10 +81,22 @@ impl Inventory {
         retention_period: Duration,
     ) -> Self {
         Self {
+            identity: Some(identity),
+            ..Self::for_shard(storage, committee, retention_period)
+        }
+    }
+
+    /// Returns the inventory of a shard's slot, or of a further machine.
+    pub fn for_shard(
+        storage: Arc<Storage>,
+        committee: Committee,
+        retention_period: Duration,
+    ) -> Self {
+        Self {
             storage,
             attempts: Attempts::new(committee.weak_quorum()),
             committee,
-            identity,
+            identity: None,
             retention_period,
             states: Mutex::default(),
             change_listener: OnceLock::new(),

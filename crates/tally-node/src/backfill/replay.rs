@@ -40,20 +40,18 @@ impl Client {
             .get_round_committee(round)
             .without_chain();
         let mut state = inventory.storage.read_log_state(stored)?;
-        if state.commits.is_empty()
-            || committee
-                .find_node(&inventory.identity.public_key())
-                .is_none()
-        {
+        let Some(identity) = (inventory.identity.clone()).filter(|key| {
+            !state.commits.is_empty() && committee.find_node(&key.public_key()).is_some()
+        }) else {
             return Ok(None);
-        }
+        };
         // The replica takes only its round from this, since it sends nothing.
         let mut previous = stored.checkpoint.clone();
         previous.statement.round = RoundId(round.0 - 1);
         state.checkpoints = vec![previous];
         let config = Config {
             committee,
-            identity: inventory.identity.clone(),
+            identity,
             policy: Policy::default(),
             limits: Limits {
                 snapshot_bid_count: usize::MAX,

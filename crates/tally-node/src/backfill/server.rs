@@ -39,9 +39,9 @@ impl Inventory {
         round: RoundId,
         roots: impl Iterator<Item = Option<&'a OutcomeRoot>>,
     ) -> Option<Reply> {
-        let chain = self.storage.get_chain();
-        let signer = (chain.get_round_committee(round)).find_node(&self.identity.public_key())?;
-        let signatures = roots.map(|root| Some(self.identity.sign(&root?.get_digest(&chain))));
+        let (chain, key) = (self.storage.get_chain(), self.identity.as_ref()?);
+        let signer = (chain.get_round_committee(round)).find_node(&key.public_key())?;
+        let signatures = roots.map(|root| Some(key.sign(&root?.get_digest(&chain))));
         Some(Reply::OutcomeSignatures(signer, signatures.collect()))
     }
 }

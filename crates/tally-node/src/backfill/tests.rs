@@ -116,7 +116,7 @@ fn start_delayed_backfill(
     };
     let node = target
         .committee
-        .find_node(&target.identity.public_key())
+        .find_node(&target.identity.clone().unwrap().public_key())
         .unwrap();
     let backfill = Arc::new(
         Backfill::start(target, node, 2, &Arc::default(), Arc::new(send_message)).unwrap(),
@@ -148,7 +148,7 @@ fn run_backfill_without(
         copy_directory(&root.join("data"), directory.path());
         std::fs::remove_file(directory.path().join("data/round-1").join(name)).unwrap();
     }
-    let (committee, identity) = (source.committee.clone(), source.identity.clone());
+    let (committee, identity) = (source.committee.clone(), source.identity.clone().unwrap());
     let target = open_inventory(directory.path(), &committee, &identity);
     source.inspect_round(ROUND);
     let (expected_plan, checkpoint) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
@@ -344,7 +344,11 @@ fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired(
     let directory = tempfile::tempdir().unwrap();
     let source = open_fixture("0.3.0", &directory.path().join("source"));
     source.inspect_round(ROUND);
-    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let target = open_inventory(
+        directory.path(),
+        &source.committee,
+        &source.identity.clone().unwrap(),
+    );
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let observed = target.clone();
@@ -365,7 +369,11 @@ fn awards_of_a_round_that_ended_after_the_last_pass_are_pending() {
     let directory = tempfile::tempdir().unwrap();
     let source = open_fixture("0.3.0", &directory.path().join("source"));
     source.inspect_round(ROUND);
-    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let target = open_inventory(
+        directory.path(),
+        &source.committee,
+        &source.identity.clone().unwrap(),
+    );
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
     let _backfill = start_backfill(source, &target, move |reply| {
@@ -431,7 +439,8 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
     let mut file = crate::test_support::create_committee(&[1, 2, 3, 4, 5, 6, 7], 1)
         .file()
         .clone();
-    (file.threshold, file.members[0].public_key) = (5, target.identity.public_key());
+    (file.threshold, file.members[0].public_key) =
+        (5, target.identity.clone().unwrap().public_key());
     target.committee = Committee::new(file).unwrap();
     let (target, reply_count) = (Arc::new(target), AtomicUsize::new(0));
     let _backfill = start_backfill(source, &target, move |reply| match reply {
@@ -450,7 +459,11 @@ fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
     let directory = tempfile::tempdir().unwrap();
     let source = open_fixture("0.3.0", &directory.path().join("source"));
     source.inspect_round(ROUND);
-    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let target = open_inventory(
+        directory.path(),
+        &source.committee,
+        &source.identity.clone().unwrap(),
+    );
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let round_trip = Duration::from_secs(8);
@@ -471,7 +484,7 @@ fn node_that_may_have_signed_a_checkpoint_declares_no_abandonment() {
     let inventory = open_fixture("0.3.0", &root);
     let (mut file, identity) = (
         inventory.committee.file().clone(),
-        inventory.identity.clone(),
+        inventory.identity.clone().unwrap(),
     );
     drop(inventory);
     for name in ["data/checkpoints", "keys/last-checkpoint"] {
@@ -502,7 +515,7 @@ fn deleted_archive_stays_expired_after_the_period_is_raised() {
 fn create_source_and_target(root: &Path) -> [Arc<Inventory>; 2] {
     let source = open_fixture("0.3.0", &root.join("source"));
     source.inspect_round(ROUND);
-    let target = open_inventory(root, &source.committee, &source.identity);
+    let target = open_inventory(root, &source.committee, &source.identity.clone().unwrap());
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     [source, target]
@@ -629,7 +642,7 @@ fn lost_replies_keep_the_manifest_of_an_abandoned_round_pending() {
         let inventory = open_fixture("0.3.0", root);
         let (mut file, identity) = (
             inventory.committee.file().clone(),
-            inventory.identity.clone(),
+            inventory.identity.clone().unwrap(),
         );
         drop(inventory);
         file.first_round = RoundId(3);

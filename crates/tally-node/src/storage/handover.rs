@@ -17,6 +17,7 @@ use super::files::{
 use super::keys::{erase_round, has_key_share};
 use super::owner::Owner;
 use super::record::RecordCodec;
+use super::slots::get_slot_path;
 use super::untagged::UntaggedFiles;
 use super::{
     BatchIndex, CHECKPOINTS_FILE_NAME, Ending, LAST_ENDING_FILE_NAME, PLAN_FILE_NAME, ROUND_PREFIX,
@@ -47,11 +48,13 @@ impl Storage {
         };
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
         if in_data.is_some() {
-            check_first_round(
-                owner.first_round.max(previous.first_round),
-                &data_rounds,
-                codec,
-            )?;
+            let round = owner.first_round.max(previous.first_round);
+            check_first_round(round, &data_rounds, codec)?;
+            for shard in Self::list_shard_slots(key_directory, data_directory)? {
+                let slot = get_slot_path(data_directory, shard);
+                let codec = RecordCodec::from_key(Owner::load_checksum_key([&slot; 2])?.0);
+                check_first_round(round, &Series::new(&slot, ROUND_PREFIX), codec)?;
+            }
         }
         let is_certified_successor = |link: &Committee| {
             link.succession().is_some()

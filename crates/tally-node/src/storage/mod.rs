@@ -19,6 +19,7 @@ mod owner;
 mod record;
 mod retention;
 mod selection;
+mod slots;
 mod stalls;
 mod succession_keys;
 #[cfg(test)]
@@ -28,14 +29,16 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Certificate, Checkpoint, Committee, RoundId, SigningKey, Timestamp};
+use tally_protocol::{
+    Certificate, Checkpoint, Committee, PublicKey, RoundId, ShardIndex, SigningKey, Timestamp,
+};
 use tally_replica::{ArchivePlan, StoredState, get_current_round};
 
 pub(crate) use self::abandonment::Abandonment;
@@ -86,9 +89,15 @@ pub(crate) struct OpenRound {
     pub key_store: KeyStore,
 }
 
-/// Both directories of one node, locked against other processes.
+/// Both directories of a coordinator, a shard's slot or a further machine, locked against other processes.
 pub(crate) struct Storage {
     committee: Committee,
+    /// The public key of the node's identity.
+    public_key: PublicKey,
+    shard: Option<ShardIndex>,
+    /// A slot skips the rounds that do not use it, also without their checkpoints.
+    min_current_round: AtomicU64,
+    shard_key_lock: Mutex<()>,
     succession_keys: SuccessionKeys,
     is_succession_key_missing: AtomicBool,
     /// The known committees, and their stored text.
@@ -129,15 +138,27 @@ impl Storage {
             lock_directory(key_directory)?,
             lock_directory(data_directory)?,
         ];
-        let codec = RecordCodec::new(identity);
+        let storage = Self::open_directories(
+            [key_directory, data_directory],
+            locks,
+            committee,
+            &Owner::new(committee, identity.public_key()),
+            RecordCodec::new(identity),
+        )?;
+        storage.check_succession_key(identity)?;
+        Ok(storage)
+    }
+
+    fn open_directories(
+        [key_directory, data_directory]: [&Path; 2],
+        locks: [DirectoryLock; 2],
+        committee: &Committee,
+        owner: &Owner,
+        codec: RecordCodec,
+    ) -> Result<Self> {
         let key_rounds = Series::new(key_directory, ROUND_PREFIX);
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
-        let round_codec = claim_directories(
-            &Owner::new(committee, identity.public_key()),
-            &key_rounds,
-            &data_rounds,
-            codec,
-        )?;
+        let round_codec = claim_directories(owner, &key_rounds, &data_rounds, codec)?;
 
         let (checkpoint_log, records) =
             Log::open(&data_directory.join(CHECKPOINTS_FILE_NAME), codec)?;
@@ -150,6 +171,10 @@ impl Storage {
             succession_keys: SuccessionKeys::new(key_directory),
             is_succession_key_missing: AtomicBool::new(false),
             committee: committee.clone(),
+            public_key: owner.public_key,
+            shard: owner.shard.map(ShardIndex),
+            min_current_round: AtomicU64::new(0),
+            shard_key_lock: Mutex::default(),
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
             codec,
@@ -170,7 +195,6 @@ impl Storage {
         };
         storage.reconcile_endings()?;
         storage.update_chain(Committee::clone)?;
-        storage.check_succession_key(identity)?;
         Ok(storage)
     }
 
@@ -208,6 +232,7 @@ impl Storage {
             .last()
             .map(|ending| std::slice::from_ref(&ending.checkpoint));
         get_current_round(&self.committee, last_checkpoint.unwrap_or_default())
+            .max(RoundId(self.min_current_round.load(Ordering::Relaxed)))
     }
 
     /// Erases the secrets and votes of all earlier rounds, and opens the current round.

@@ -4,12 +4,14 @@ use std::fs::{self, File, TryLockError};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use rand_core::Rng;
 use serde::{Deserialize, Serialize};
-use tally_protocol::{Committee, Digest, PublicKey, RoundId};
+use tally_protocol::{Committee, Digest, PublicKey, RoundId, ShardIndex};
 
 use super::ROUND_PREFIX;
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
 use super::untagged::UntaggedFiles;
+use crate::workers::SYSTEM_RNG;
 
 pub(super) const FILE_NAME: &str = "owner.toml";
 const FORMAT_VERSION: u32 = 1;
@@ -18,9 +20,13 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Owner {
     version: u32,
-    public_key: PublicKey,
+    pub public_key: PublicKey,
     pub committee: Digest,
     pub first_round: RoundId,
+    /// Present in a shard's slot.
+    pub shard: Option<u8>,
+    /// The random key of the records' checksums. A coordinator derives its key from the identity.
+    checksum_key: Option<Digest>,
 }
 
 impl Owner {
@@ -31,6 +37,44 @@ impl Owner {
             public_key,
             committee: *committee.id(),
             first_round,
+            shard: None,
+            checksum_key: None,
+        }
+    }
+
+    /// Returns the owner of the slot of `shard`, or of a further machine's directories.
+    pub fn without_identity(self, shard: Option<ShardIndex>, checksum_key: Digest) -> Self {
+        Self {
+            shard: shard.map(|shard| shard.0),
+            checksum_key: Some(checksum_key),
+            ..self
+        }
+    }
+
+    fn read(directory: &Path) -> Result<Option<Self>> {
+        let path = directory.join(FILE_NAME);
+        let text = allow_missing(fs::read_to_string(&path)).with_path("read", &path)?;
+        (text.map(|text| toml::from_str(&text)).transpose())
+            .with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    /// Returns the checksum key that either of `directories` has, or else a new one.
+    pub fn load_checksum_key(directories: [&Path; 2]) -> Result<Digest> {
+        for directory in directories {
+            if let Some(key) = Self::read(directory)?.and_then(|stored| stored.checksum_key) {
+                return Ok(key);
+            }
+        }
+        let mut key = Digest([0; 32]);
+        { SYSTEM_RNG }.fill_bytes(&mut key.0);
+        Ok(key)
+    }
+
+    fn describe_role(&self) -> String {
+        match (self.shard, self.checksum_key) {
+            (Some(shard), _) => format!("shard {shard}"),
+            (None, Some(_)) => "a further machine".to_owned(),
+            (None, None) => "a coordinator".to_owned(),
         }
     }
 
@@ -41,14 +85,12 @@ impl Owner {
         directory: &Path,
         unused_successor: Option<Digest>,
     ) -> Result<Option<Self>> {
-        let (name, path) = (directory.display(), directory.join(FILE_NAME));
+        let name = directory.display();
         let last_round = Series::new(directory, ROUND_PREFIX).list_numbers()?.pop();
-        let Some(text) = allow_missing(fs::read_to_string(&path)).with_path("read", &path)? else {
+        let Some(stored) = Self::read(directory)? else {
             ensure!(last_round.is_none(), "{name} has rounds but no {FILE_NAME}");
             return Ok(None);
         };
-        let stored: Self =
-            toml::from_str(&text).with_context(|| format!("{} is invalid", path.display()))?;
         ensure!(
             stored.version == FORMAT_VERSION,
             "{name} has format version {}, but this build reads version {FORMAT_VERSION}",
@@ -59,6 +101,16 @@ impl Owner {
             "{name} belongs to the node with public key {}, but this node's is {}",
             stored.public_key,
             self.public_key
+        );
+        let (stored_role, role) = (stored.describe_role(), self.describe_role());
+        ensure!(
+            stored_role == role,
+            "{name} belongs to {stored_role}, but this process would use it for {role}"
+        );
+        ensure!(
+            stored.checksum_key == self.checksum_key,
+            "the checksum_key in {name}/{FILE_NAME} differs from the key directory's: the two \
+             directories of {role} were created separately, so move both together or empty one"
         );
         if stored.committee == self.committee {
             return Ok(None);

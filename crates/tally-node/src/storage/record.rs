@@ -24,10 +24,11 @@ pub(super) const BLOCK_SIZE: usize = 4 << 10;
 const CHECKSUM_OFFSET: usize = 49;
 const SEARCH_WINDOW_SIZE: usize = 64 << 10;
 /// The files of records that are not in a round's directory.
-const TOP_LEVEL_PREFIXES: [&str; 3] = [
+const TOP_LEVEL_PREFIXES: [&str; 4] = [
     super::CHECKPOINTS_FILE_NAME,
     super::LAST_ENDING_FILE_NAME,
     super::abandonment::FILE_PREFIX,
+    super::slots::SHARD_KEY_PREFIX,
 ];
 
 /// Returns the first start of a block at or after `offset`.
@@ -127,8 +128,15 @@ pub(super) struct RecordCodec {
 
 impl RecordCodec {
     pub fn new(identity: &SigningKey) -> Self {
+        Self::from_key(blake3::derive_key(
+            "tally v1 storage checksum",
+            identity.as_seed(),
+        ))
+    }
+
+    pub fn from_key(key: [u8; 32]) -> Self {
         Self {
-            key: blake3::derive_key("tally v1 storage checksum", identity.as_seed()),
+            key,
             untagged_lengths: None,
         }
     }

@@ -1,4 +1,5 @@
 mod caches;
+mod slots;
 
 use std::cell::RefCell;
 use std::fs::{self, File};
