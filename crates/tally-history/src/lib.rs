@@ -16,6 +16,7 @@ mod checks;
 mod file;
 mod history;
 mod inventory;
+mod log_id;
 mod promise;
 mod shares;
 mod timeline;
@@ -28,6 +29,7 @@ pub use checks::{
 };
 pub use history::{History, LinkEffect, SendRecord, Upload};
 pub use inventory::Inventory;
+pub use log_id::LogId;
 pub use promise::{Promise, Violation};
 pub use timeline::{NodeState, ProcessState, Timeline};
 pub use totals::LaneBounds;

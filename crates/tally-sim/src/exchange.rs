@@ -14,6 +14,7 @@ use crate::fixture::{
     add_offset, create_manifest, get_exchange_key, get_round_id, to_simulated_time, to_wall_time,
 };
 use crate::simulation::{Simulation, Task};
+use crate::topology::HostId;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -52,7 +53,7 @@ impl Simulation<'_> {
         }
         let mut node = self.choose_node();
         // A crashed node refuses the connection, so the command tries another at once.
-        let is_running = |node: &NodeId| self.hosts[usize::from(node.0) - 1].replica.is_some();
+        let is_running = |node: &NodeId| self.hosts[HostId::coordinator(*node)].is_running;
         if is_new_proposal && !is_running(&node) {
             node = self
                 .committee
@@ -61,8 +62,9 @@ impl Simulation<'_> {
                 .find(is_running)
                 .unwrap_or(node);
         }
-        if !self.is_paused(node)
-            && let Some(replica) = &mut self.hosts[usize::from(node.0) - 1].replica
+        let id = HostId::coordinator(node);
+        if !self.is_paused(id)
+            && let Some(replica) = &mut self.hosts[id].replica
         {
             for proposal in &self.exchange.proposals {
                 // A node refuses a proposal that no longer applies. Others are posted again.
@@ -72,7 +74,7 @@ impl Simulation<'_> {
                     let _ = replica.approve(digest);
                 }
             }
-            self.schedule_poll(node, self.now());
+            self.schedule_poll(id, self.now());
         }
     }
 
@@ -178,7 +180,11 @@ impl Simulation<'_> {
     /// Proposes voiding, which the operators then approve, and returns `true`, if the current round
     /// is sealed without a result and enough nodes report the alarm and hold no key share.
     pub(crate) fn void_closed_round(&mut self) -> bool {
-        let honest_hosts = self.hosts.iter().filter(|host| !host.is_malicious);
+        let honest_hosts = self
+            .hosts
+            .as_slice()
+            .iter()
+            .filter(|host| !host.is_malicious);
         let statuses = honest_hosts
             .flat_map(|host| &host.replica)
             .map(|replica| replica.get_status());

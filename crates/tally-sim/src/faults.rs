@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_history::LogId;
+use tally_protocol::{NodeSet, RoundId};
 use tally_replica::{Directory, Replica};
 
 use crate::fixture::{add_offset, to_milliseconds};
 use crate::host::HostTask;
 use crate::simulation::{Simulation, Task};
-use crate::{Damage, Fault, FaultEnd, Scenario, SyncSide, Trigger};
+use crate::topology::{HostId, MachineId};
+use crate::{Damage, Fault, FaultEnd, Scenario, ScheduledFault, SyncSide, Trigger};
 
 /// The state of each of [`Scenario::faults`], by index.
 #[derive(Default)]
@@ -20,23 +22,23 @@ pub(crate) struct FaultSchedule {
     countdowns: BTreeMap<usize, u64>,
     /// The latest time at which a fault is scheduled to start or end.
     pub(crate) last_event_time: Duration,
-    /// The nodes that count as faulty since they lost their signing state, each with the round and
+    /// The hosts whose firms count as faulty since they lost their signing state, each with the round and
     /// the height at which it has recovered.
-    key_losses: BTreeMap<NodeId, Option<(RoundId, u64)>>,
+    key_losses: BTreeMap<HostId, Option<(RoundId, u64)>>,
 }
 
 impl FaultSchedule {
     /// Ends the key loss of an honest node two blocks after its recovery, as the threat model does.
     /// Until then it may lack the lock on a block that it has precommitted.
-    pub(crate) fn update_key_loss(&mut self, node: NodeId, replica: &Replica) {
-        let Some(recovery) = self.key_losses.get_mut(&node) else {
+    pub(crate) fn update_key_loss(&mut self, id: HostId, replica: &Replica) {
+        let Some(recovery) = self.key_losses.get_mut(&id) else {
             return;
         };
         let status = replica.get_status();
         if !status.is_recovering {
             let (round, height) = *recovery.get_or_insert((status.round, status.height));
             if (status.round, status.height) >= (round, height + 2) {
-                self.key_losses.remove(&node);
+                self.key_losses.remove(&id);
             }
         }
     }
@@ -44,24 +46,49 @@ impl FaultSchedule {
     pub(crate) fn iterate_active<'a>(
         &self,
         scenario: &'a Scenario,
+    ) -> impl Iterator<Item = &'a ScheduledFault> {
+        self.active.iter().map(|index| &scenario.faults[*index])
+    }
+
+    /// Iterates over the active faults that hit the machines of `log`.
+    pub(crate) fn iterate_for_log<'a>(
+        &self,
+        scenario: &'a Scenario,
+        log: LogId,
     ) -> impl Iterator<Item = &'a Fault> {
-        self.active
-            .iter()
-            .map(|index| &scenario.faults[*index].fault)
+        let machine_index = scenario.get_machine_index(log);
+        self.iterate_active(scenario)
+            .filter(move |scheduled| scheduled.hits_machine(machine_index))
+            .map(|scheduled| &scheduled.fault)
     }
 }
 
 impl Simulation<'_> {
-    pub(crate) fn has_fault(&self, predicate: impl Fn(&Fault) -> bool) -> bool {
-        self.faults.iterate_active(self.scenario).any(predicate)
+    pub(crate) fn has_fault(&self, log: LogId, predicate: impl Fn(&Fault) -> bool) -> bool {
+        self.faults
+            .iterate_for_log(self.scenario, log)
+            .any(predicate)
     }
 
-    pub(crate) fn is_paused(&self, node: NodeId) -> bool {
-        self.has_fault(|fault| matches!(fault, Fault::Pause(nodes) if nodes.contains(node)))
+    pub(crate) fn is_paused(&self, HostId { log, node }: HostId) -> bool {
+        self.has_fault(
+            log,
+            |fault| matches!(fault, Fault::Pause(nodes) if nodes.contains(node)),
+        )
     }
 
-    fn is_kept_down(&self, node: NodeId) -> bool {
-        self.has_fault(|fault| fault.get_crashed_nodes().contains(node))
+    fn is_kept_down(&self, HostId { log, node }: HostId) -> bool {
+        self.has_fault(log, |fault| fault.get_crashed_nodes().contains(node))
+    }
+
+    /// Returns the hosts of `nodes` on the machines that the fault with `index` hits.
+    fn list_affected_hosts(&self, index: usize, nodes: NodeSet) -> Vec<HostId> {
+        let mut hosts = self.scenario.list_hosts();
+        hosts.retain(|id| {
+            nodes.contains(id.node)
+                && self.scenario.faults[index].hits_machine(self.scenario.get_machine_index(id.log))
+        });
+        hosts
     }
 
     pub(crate) fn start_fault(&mut self, index: usize) {
@@ -81,15 +108,24 @@ impl Simulation<'_> {
                 return;
             }
             Fault::Crash { nodes, data, key } => {
-                nodes
-                    .iter()
-                    .for_each(|node| self.crash_node(node, data, key));
+                let hosts = self.list_affected_hosts(index, nodes);
+                for machine in
+                    BTreeSet::from_iter(hosts.iter().map(|id| self.scenario.get_machine(*id)))
+                {
+                    self.crash_machine(machine, data, key);
+                }
+                if data != Damage::Intact {
+                    hosts
+                        .iter()
+                        .for_each(|id| self.checker.observe_data_loss(*id));
+                }
             }
-            Fault::ClockStep(nodes, step_ms) => self.step_clocks(nodes, step_ms),
+            Fault::ClockStep(nodes, step_ms) => self.step_clocks(index, nodes, step_ms),
             Fault::CorruptBatches(node) => {
-                self.hosts[usize::from(node.0) - 1]
-                    .disk
-                    .corrupt_batches(&mut self.random);
+                for id in self.list_affected_hosts(index, node.into()) {
+                    self.hosts[id].disk.corrupt_batches(&mut self.random);
+                    self.checker.observe_corruption(id);
+                }
             }
             _ => {}
         }
@@ -98,10 +134,10 @@ impl Simulation<'_> {
 
     fn activate_fault(&mut self, index: usize) {
         let scheduled = &self.scenario.faults[index];
-        tracing::info!(now = ?self.now(), ?scheduled.fault, "fault starts");
+        tracing::info!(now = ?self.now(), ?scheduled.fault, scheduled.machine, "fault starts");
         self.report.fault_count += 1;
         self.faults.active.insert(index);
-        self.checker.observe_damage(&scheduled.fault);
+
         self.report_active_faults();
         if let FaultEnd::After(duration_ms) = scheduled.end {
             let end_time = self.now() + Duration::from_millis(duration_ms);
@@ -111,15 +147,18 @@ impl Simulation<'_> {
 
     /// A slow sync counts until it ends, which can be after its fault.
     pub(crate) fn report_active_faults(&mut self) {
-        let slow_syncs = self
-            .hosts
-            .iter()
-            .flat_map(|host| &host.slow_syncs)
-            .flatten();
-        let active = self.faults.iterate_active(self.scenario);
-        let faults: Vec<_> = active.chain(slow_syncs).collect();
-        self.checker
-            .observe_faults(to_milliseconds(self.queue.now()), &faults);
+        for log in self.scenario.list_logs() {
+            let hosts = self
+                .hosts
+                .as_slice()
+                .iter()
+                .filter(|host| host.id.log == log);
+            let slow_syncs = hosts.flat_map(|host| &host.slow_syncs).flatten();
+            let active = self.faults.iterate_for_log(self.scenario, log);
+            let faults: Vec<_> = active.chain(slow_syncs).collect();
+            self.checker
+                .observe_faults(log, to_milliseconds(self.queue.now()), &faults);
+        }
     }
 
     /// Schedules the start or end of a fault. The run does not finish before `time`, and a stall
@@ -133,9 +172,9 @@ impl Simulation<'_> {
     }
 
     /// Nothing wakes the replicas, whose timers are on the monotonic clock.
-    fn step_clocks(&mut self, nodes: NodeSet, step_ms: i64) {
-        for node in nodes.iter() {
-            self.host_mut(node).clock_offset_ms += step_ms;
+    fn step_clocks(&mut self, fault_index: usize, nodes: NodeSet, step_ms: i64) {
+        for id in self.list_affected_hosts(fault_index, nodes) {
+            self.hosts[id].clock_offset_ms += step_ms;
         }
     }
 
@@ -147,13 +186,13 @@ impl Simulation<'_> {
         }
         self.report_active_faults();
         if let Fault::ClockStep(nodes, step_ms) = self.scenario.faults[index].fault {
-            self.step_clocks(nodes, -step_ms);
+            self.step_clocks(index, nodes, -step_ms);
         }
-        for node in self.scenario.nodes().iter() {
-            if self.host(node).replica.is_some() {
-                self.resume_host(node);
-            } else if !self.is_kept_down(node) {
-                self.start_replica(node);
+        for id in self.scenario.list_hosts() {
+            if self.hosts[id].is_running {
+                self.resume_host(id);
+            } else if !self.is_kept_down(id) {
+                self.start_host(id);
             }
         }
     }
@@ -180,36 +219,65 @@ impl Simulation<'_> {
         !indices.is_empty()
     }
 
-    /// Counts a sync of `node`, and starts the fault that crashes the node at it, if there is one.
-    pub(crate) fn count_sync(&mut self, node: NodeId) -> Option<SyncSide> {
+    /// Counts a sync of `id`, and starts the fault that crashes its machine at it, if there is one.
+    pub(crate) fn count_sync(&mut self, id: HostId) -> Option<SyncSide> {
+        let machine = self.scenario.get_machine(id);
         let mut due_fault = None;
         for (index, countdown) in &mut self.faults.countdowns {
-            match self.scenario.faults[*index].fault {
-                Fault::CrashAtSync {
-                    node: target, side, ..
-                } if target == node => match countdown.checked_sub(1) {
-                    Some(remaining_count) => *countdown = remaining_count,
-                    None => due_fault = Some((*index, side)),
-                },
+            let scheduled = &self.scenario.faults[*index];
+            match scheduled.fault {
+                Fault::CrashAtSync { node, side, .. }
+                    if node == id.node && scheduled.hits_machine(machine.index) =>
+                {
+                    match countdown.checked_sub(1) {
+                        Some(remaining_count) => *countdown = remaining_count,
+                        None => due_fault = Some((*index, side)),
+                    }
+                }
                 _ => {}
             }
         }
         let (index, side) = due_fault?;
         self.faults.countdowns.remove(&index);
         self.activate_fault(index);
+        let hosts = self.list_affected_hosts(index, id.node.into()).into_iter();
+        for other in BTreeSet::from_iter(hosts.map(|id| self.scenario.get_machine(id))) {
+            if other != machine {
+                self.crash_machine(other, Damage::Intact, Damage::Intact);
+            }
+        }
         Some(side)
     }
 
-    pub(crate) fn crash_node(&mut self, node: NodeId, data: Damage, key: Damage) {
-        let key = if key != Damage::Intact && self.reserve_key_loss(node) {
+    pub(crate) fn crash_machine(&mut self, machine: MachineId, data: Damage, key: Damage) {
+        let hosts = self.scenario.list_machine_hosts(machine);
+        let was_running = self.hosts[hosts[0]].is_running;
+        hosts.iter().for_each(|id| self.crash_host(*id, data, key));
+        self.links.remove(&machine);
+        self.reset_connections(machine);
+        // A killed process closes its connections. A machine that loses power does not.
+        if was_running && self.random.random() {
+            for id in hosts {
+                for peer in self.scenario.nodes().difference(id.node.into()).iter() {
+                    let (delay, task) = (self.draw_network_delay(), HostTask::Disconnect(id.node));
+                    self.queue
+                        .schedule_after(delay, Task::Host(id.with_node(peer), task));
+                }
+            }
+        }
+    }
+
+    fn crash_host(&mut self, id: HostId, data: Damage, key: Damage) {
+        let key = if key != Damage::Intact && self.reserve_key_loss(id) {
             key
         } else {
             Damage::Intact
         };
-        let other_index = self.random.random_range(0..self.hosts.len());
-        let foreign_cache = self.hosts[other_index].disk.choose_cache(&mut self.random);
-        let host = &mut self.hosts[usize::from(node.0) - 1];
-        let was_running = host.replica.is_some();
+        let other_index = self.random.random_range(0..self.hosts.as_slice().len());
+        let foreign_cache = self.hosts.as_slice()[other_index]
+            .disk
+            .choose_cache(&mut self.random);
+        let host = &mut self.hosts[id];
         host.stop_replica();
         host.disk.lose_power(&mut self.random);
         host.disk
@@ -220,31 +288,20 @@ impl Simulation<'_> {
             .current_cache()
             .apply_damage(&foreign_cache, &mut self.random);
         self.checker
-            .observe_durable_batches(node, &mut host.disk, self.queue.now());
-        self.checker.observe_crash(node, &host.disk);
-        self.reset_connections(node);
-        // A killed process closes its connections. A machine that loses power does not.
-        if was_running && self.random.random() {
-            for peer in self.scenario.nodes().difference(node.into()).iter() {
-                let delay = self.draw_network_delay();
-                self.queue
-                    .schedule_after(delay, Task::Host(peer, HostTask::Disconnect(node)));
-            }
-        }
+            .observe_durable_batches(id, &mut host.disk, self.queue.now());
+        self.checker.observe_crash(id, &host.disk);
     }
 
-    /// Returns whether `node` can lose its signing state inside the fault bound, and notes it if so.
-    fn reserve_key_loss(&mut self, node: NodeId) -> bool {
-        let mut reliable = self
-            .scenario
-            .get_correct_nodes()
-            .difference(self.faults.key_losses.keys().copied().collect());
-        reliable.remove(node);
+    /// Returns whether `id` can lose its signing state inside the fault bound, and notes it if so.
+    fn reserve_key_loss(&mut self, id: HostId) -> bool {
+        let losers = self.faults.key_losses.keys().chain([&id]);
+        let reliable =
+            (self.scenario.get_correct_nodes()).difference(losers.map(|id| id.node).collect());
         let is_allowed =
             self.committee.node_count() - reliable.len() < self.committee.weak_quorum();
         if is_allowed {
-            self.faults.key_losses.insert(node, None);
-            self.checker.key_losers.insert(node);
+            self.faults.key_losses.insert(id, None);
+            self.checker.key_losers.insert(id);
             self.report.key_loss_count += 1;
         }
         is_allowed

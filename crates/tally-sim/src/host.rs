@@ -1,5 +1,6 @@
 //! Drives one replica as `tally-node` does, with simulated storage, workers and clocks.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
@@ -15,6 +16,7 @@ use crate::disk::{DIRECTORIES, Disk};
 use crate::fixture::{MIN_BIDS, get_node_key, to_wall_time};
 use crate::malicious::Behaviour;
 use crate::simulation::{Simulation, Task};
+use crate::topology::HostId;
 use crate::{Damage, Fault, Promise, Random, Scenario, SyncSide, Violation};
 
 /// The longest time from an event to the poll that handles it and those queued after it.
@@ -25,9 +27,9 @@ pub(crate) const HEARTBEAT_INTERVAL_MS: u64 = 300;
 const SNAPSHOT_INTERVAL_MS: u64 = 1_000;
 pub(crate) const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
 
-/// Something that happens to one node. `generation` discards what an earlier replica started.
+/// Something that happens to one host. `generation` discards what an earlier replica started.
 pub(crate) enum HostTask {
-    /// The message reaches the node's inbound link.
+    /// The message reaches the machine's inbound link.
     EnterLink(NodeId, Envelope),
     Receive(NodeId, Envelope),
     Disconnect(NodeId),
@@ -43,19 +45,17 @@ pub(crate) enum HostTask {
     },
 }
 
-/// One machine.
-#[derive(Default)]
+/// One firm's part of one log.
 pub(crate) struct Host {
+    pub(crate) id: HostId,
+    /// Whether its machine is up.
+    pub(crate) is_running: bool,
     pub(crate) is_malicious: bool,
     pub(crate) clock_offset_ms: i64,
     pub(crate) disk: Disk,
-    /// When the inbound link will have carried everything that has reached it.
-    pub(crate) link_idle_time: Duration,
-    /// The same if only clients used the link.
-    pub(crate) upload_idle_time: Duration,
     /// The end of each peer's [`Action::PauseBulkReads`]. Its messages still cross the link, since a
     /// whole round here is about as large as a real socket's window.
-    pause_ends: std::collections::BTreeMap<NodeId, Duration>,
+    pause_ends: BTreeMap<NodeId, Duration>,
     /// `None` while the node is down.
     pub(crate) replica: Option<Replica>,
     pub(crate) behaviour: Option<Box<dyn Behaviour>>,
@@ -73,11 +73,28 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub(crate) fn new(scenario: &Scenario, node: NodeId) -> Self {
+    pub(crate) fn new(scenario: &Scenario, id: HostId) -> Self {
+        let is_malicious = !scenario.get_honest_nodes().contains(id.node);
+        Self::create_stopped(id, is_malicious, scenario.get_clock_offset_ms(id.node))
+    }
+
+    fn create_stopped(id: HostId, is_malicious: bool, clock_offset_ms: i64) -> Self {
         Self {
-            is_malicious: !scenario.get_honest_nodes().contains(node),
-            clock_offset_ms: scenario.get_clock_offset_ms(node),
-            ..Self::default()
+            id,
+            is_running: false,
+            is_malicious,
+            clock_offset_ms,
+            disk: Disk::default(),
+            pause_ends: BTreeMap::new(),
+            replica: None,
+            behaviour: None,
+            generation: 0,
+            boot_time: None,
+            inbox: Vec::new(),
+            poll_time: None,
+            is_syncing: [false; 2],
+            slow_syncs: [None, None],
+            backlog: Vec::new(),
         }
     }
 
@@ -90,11 +107,9 @@ impl Host {
     /// Discards the replica, its outstanding work and the monotonic clock.
     pub(crate) fn stop_replica(&mut self) {
         *self = Self {
-            is_malicious: self.is_malicious,
-            clock_offset_ms: self.clock_offset_ms,
             disk: std::mem::take(&mut self.disk),
             generation: self.generation + 1,
-            ..Self::default()
+            ..Self::create_stopped(self.id, self.is_malicious, self.clock_offset_ms)
         };
     }
 
@@ -135,7 +150,9 @@ fn get_origin_quota(scenario: &Scenario) -> u64 {
 }
 
 impl Simulation<'_> {
-    pub(crate) fn start_replica(&mut self, node: NodeId) {
+    /// Starts a host whose machine has booted, or whose round has ended.
+    pub(crate) fn start_host(&mut self, id: HostId) {
+        self.hosts[id].is_running = true;
         let limits = Limits {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
             carrier_logged_refusals: self.scenario.carrier_logged_refusals,
@@ -171,126 +188,125 @@ impl Simulation<'_> {
         };
         let config = Config {
             committee: self.committee.clone(),
-            identity: get_node_key(node).clone(),
+            identity: get_node_key(id.node).clone(),
             policy: Policy {
                 min_bids: MIN_BIDS,
-                allow_extension: !self.scenario.extension_declining_nodes.contains(node),
+                allow_extension: !self.scenario.extension_declining_nodes.contains(id.node),
                 ..Policy::for_tests()
             },
             limits,
             worker_count: self.scenario.worker_count,
-            backend: if self.scenario.portable_nodes.contains(node) {
+            backend: if self.scenario.portable_nodes.contains(id.node) {
                 Backend::PORTABLE
             } else {
                 Backend::detect()
             },
         };
         let (time, random) = (self.now(), Box::new(Random::from_rng(&mut self.random)));
-        let host = &mut self.hosts[usize::from(node.0) - 1];
+        let host = &mut self.hosts[id];
         let stored = host
             .disk
             .open_round(get_current_round(&self.committee, &host.disk.checkpoints));
         host.boot_time.get_or_insert(time);
-        let _span = tracing::error_span!("node", %node, now = ?time).entered();
+        let _span = tracing::error_span!("node", node = %id, now = ?time).entered();
         host.replica = Some(Replica::new(config, stored, random, host.read_clocks(time)));
         let entry = self
             .scenario
             .malicious
             .iter()
-            .find(|(malicious_node, _)| *malicious_node == node);
+            .find(|(malicious_node, _)| *malicious_node == id.node);
         host.behaviour = entry.map(|(_, behaviour)| behaviour.create_instance());
-        self.schedule_poll(node, time);
+        self.schedule_poll(id, time);
     }
 
     /// Continues whatever an ended fault delayed.
-    pub(crate) fn resume_host(&mut self, node: NodeId) {
-        for job in std::mem::take(&mut self.host_mut(node).backlog) {
-            self.start_job(node, job);
+    pub(crate) fn resume_host(&mut self, id: HostId) {
+        for job in std::mem::take(&mut self.hosts[id].backlog) {
+            self.start_job(id, job);
         }
-        self.resume_api(node);
-        self.schedule_poll(node, self.now());
+        self.resume_api(self.scenario.get_machine(id));
+        self.schedule_poll(id, self.now());
     }
 
-    pub(crate) fn run_host_task(&mut self, node: NodeId, task: HostTask) -> Result<(), Violation> {
-        let (time, host) = (self.now(), self.host(node));
+    pub(crate) fn run_host_task(&mut self, id: HostId, task: HostTask) -> Result<(), Violation> {
+        let (time, host) = (self.now(), &self.hosts[id]);
         match task {
-            HostTask::EnterLink(sender, envelope) => self.queue_on_link(node, sender, envelope),
+            HostTask::EnterLink(sender, envelope) => self.queue_on_link(id, sender, envelope),
             HostTask::Receive(sender, envelope) => {
                 if let Some(&end) = host.pause_ends.get(&sender)
                     && end > time
                     && envelope.is_bulk()
                 {
                     self.queue
-                        .schedule_at(end, Task::Host(node, HostTask::Receive(sender, envelope)));
+                        .schedule_at(end, Task::Host(id, HostTask::Receive(sender, envelope)));
                     return Ok(());
                 }
-                self.checker.observe_arrival(node, &envelope);
-                if self.accept_message(node, sender, &envelope)? {
-                    self.queue_event(node, Event::Message(sender, envelope));
+                self.checker.observe_arrival(id, &envelope);
+                if self.accept_message(id, sender, &envelope)? {
+                    self.queue_event(id, Event::Message(sender, envelope));
                 }
             }
-            HostTask::Disconnect(peer) => self.queue_event(node, Event::Disconnected(peer)),
-            HostTask::Poll if host.poll_time == Some(time) => self.poll_replica(node)?,
+            HostTask::Disconnect(peer) => self.queue_event(id, Event::Disconnected(peer)),
+            HostTask::Poll if host.poll_time == Some(time) => self.poll_replica(id)?,
             HostTask::FinishSync {
                 generation,
                 directory,
                 write_count,
             } if generation == host.generation => {
-                self.finish_sync(node, directory, write_count);
+                self.finish_sync(id, directory, write_count);
             }
             HostTask::FinishJob { generation, job } if generation == host.generation => {
-                self.finish_job(node, job);
+                self.finish_job(id, job);
             }
             HostTask::Poll | HostTask::FinishSync { .. } | HostTask::FinishJob { .. } => {}
         }
         Ok(())
     }
 
-    pub(crate) fn queue_event(&mut self, node: NodeId, event: Event) {
-        if self.host(node).replica.is_some() {
-            self.host_mut(node).inbox.push(event);
-            if self.host(node).inbox.len() == 1 {
+    pub(crate) fn queue_event(&mut self, id: HostId, event: Event) {
+        if self.hosts[id].replica.is_some() {
+            self.hosts[id].inbox.push(event);
+            if self.hosts[id].inbox.len() == 1 {
                 let delay = self.random.random_range(Duration::ZERO..MAX_POLL_DELAY);
-                self.schedule_poll(node, self.now() + delay);
+                self.schedule_poll(id, self.now() + delay);
             }
         }
     }
 
-    pub(crate) fn schedule_poll(&mut self, node: NodeId, time: Duration) {
-        let host = self.host_mut(node);
+    pub(crate) fn schedule_poll(&mut self, id: HostId, time: Duration) {
+        let host = &mut self.hosts[id];
         if host.poll_time.is_none_or(|poll_time| time < poll_time) {
             host.poll_time = Some(time);
-            self.queue
-                .schedule_at(time, Task::Host(node, HostTask::Poll));
+            self.queue.schedule_at(time, Task::Host(id, HostTask::Poll));
         }
     }
 
-    fn poll_replica(&mut self, node: NodeId) -> Result<(), Violation> {
-        self.host_mut(node).poll_time = None;
-        if self.is_paused(node) {
+    fn poll_replica(&mut self, id: HostId) -> Result<(), Violation> {
+        self.hosts[id].poll_time = None;
+        if self.is_paused(id) {
             return Ok(());
         }
         let time = self.now();
-        for event in &self.hosts[usize::from(node.0) - 1].inbox {
-            if let Event::Request { id, .. } = event {
+        for event in &self.hosts[id].inbox {
+            if let Event::Request { id: request_id, .. } = event {
                 self.checker
-                    .observe_request(ObservedNode::new(&self.hosts, node, time), *id);
+                    .observe_request(ObservedNode::new(&self.hosts, id, time), *request_id);
             }
         }
-        self.answer_ended_requests(node)?;
-        let host = &mut self.hosts[usize::from(node.0) - 1];
+        self.answer_ended_requests(id)?;
+        let host = &mut self.hosts[id];
         let now = host.read_clocks(time);
         let Some(replica) = &mut host.replica else {
             return Ok(());
         };
-        let span = tracing::error_span!("node", %node, now = ?time).entered();
+        let span = tracing::error_span!("node", node = %id, now = ?time).entered();
         for event in host.inbox.drain(..) {
             replica.handle_event(now, event);
         }
         let actions = replica.poll_actions(now);
         drop(span);
         if !host.is_malicious {
-            self.faults.update_key_loss(node, replica);
+            self.faults.update_key_loss(id, replica);
         }
         let (round, generation) = (replica.round(), host.generation);
         let wakeup_delay = replica.next_wakeup().saturating_sub(now.monotonic);
@@ -298,40 +314,40 @@ impl Simulation<'_> {
         for action in actions {
             require!(
                 Promise::HostContract,
-                self.host(node).generation == generation,
-                "node {node} has an action after EndRound"
+                self.hosts[id].generation == generation,
+                "node {id} has an action after EndRound"
             );
-            self.perform_action(node, round, action)?;
+            self.perform_action(id, round, action)?;
         }
-        if self.host(node).generation == generation {
+        if self.hosts[id].generation == generation {
             self.checker
-                .observe_replica(ObservedNode::new(&self.hosts, node, time))?;
+                .observe_replica(ObservedNode::new(&self.hosts, id, time))?;
             self.handle_new_milestones();
-            self.poll_behaviour(node)?;
+            self.poll_behaviour(id)?;
             DIRECTORIES
                 .into_iter()
-                .for_each(|directory| self.start_sync(node, directory));
-            self.schedule_poll(node, time + wakeup_delay.max(TIMER_RESOLUTION));
+                .for_each(|directory| self.start_sync(id, directory));
+            self.schedule_poll(id, time + wakeup_delay.max(TIMER_RESOLUTION));
         }
         Ok(())
     }
 
     fn perform_action(
         &mut self,
-        node: NodeId,
+        id: HostId,
         round: RoundId,
         action: Action,
     ) -> Result<(), Violation> {
         match action {
-            Action::Send(recipients, envelope) => self.send_message(node, recipients, envelope)?,
+            Action::Send(recipients, envelope) => self.send_message(id, recipients, envelope)?,
             Action::SendStored {
                 peer,
-                id,
+                id: batch_id,
                 with_hints,
-            } => match self.host(node).disk.current_files().read_batch(&id) {
+            } => match self.hosts[id].disk.current_files().read_batch(&batch_id) {
                 Some(batch) => {
                     self.send_message(
-                        node,
+                        id,
                         peer.into(),
                         Envelope {
                             round,
@@ -339,37 +355,39 @@ impl Simulation<'_> {
                         },
                     )?;
                 }
-                None => self.queue_event(node, Event::BatchUnreadable(id)),
+                None => self.queue_event(id, Event::BatchUnreadable(batch_id)),
             },
             Action::PauseBulkReads { peer, duration } => {
                 let end = self.now() + duration;
-                self.host_mut(node).pause_ends.insert(peer, end);
+                self.hosts[id].pause_ends.insert(peer, end);
             }
             Action::Write(write) => {
-                let observed = ObservedNode::new(&self.hosts, node, self.now());
+                let observed = ObservedNode::new(&self.hosts, id, self.now());
                 self.checker.observe_write(observed, round, &write)?;
-                self.host_mut(node).disk.queue_write(write);
+                self.hosts[id].disk.queue_write(write);
             }
-            Action::WriteCache(write) => self.host_mut(node).disk.current_cache().write(write),
-            Action::Run(job) => self.start_job(node, job),
-            Action::Respond(id, response) => self.respond_to_client(node, id, response)?,
+            Action::WriteCache(write) => self.hosts[id].disk.current_cache().write(write),
+            Action::Run(job) => self.start_job(id, job),
+            Action::Respond(request_id, response) => {
+                self.respond_to_client(id, request_id, response)?
+            }
             Action::EndRound(certificate) => {
-                let observed = ObservedNode::new(&self.hosts, node, self.now());
+                let observed = ObservedNode::new(&self.hosts, id, self.now());
                 self.checker.observe_end_of_round(observed, &certificate)?;
                 self.handle_new_milestones();
-                let host = &mut self.hosts[usize::from(node.0) - 1];
+                let host = &mut self.hosts[id];
                 let boot_time = host.boot_time;
                 for directory in DIRECTORIES {
                     host.disk
                         .sync_writes(directory, host.disk.count_unsynced(directory));
                 }
                 self.checker
-                    .observe_durable_batches(node, &mut host.disk, self.queue.now());
+                    .observe_durable_batches(id, &mut host.disk, self.queue.now());
                 host.disk.end_round(certificate);
                 host.stop_replica();
                 host.boot_time = boot_time;
-                self.fail_requests(node);
-                self.start_replica(node);
+                self.fail_requests(id);
+                self.start_host(id);
             }
         }
         Ok(())
@@ -377,38 +395,39 @@ impl Simulation<'_> {
 
     fn send_message(
         &mut self,
-        node: NodeId,
+        id: HostId,
         recipients: NodeSet,
         envelope: Envelope,
     ) -> Result<(), Violation> {
         require!(
             Promise::HostContract,
-            !recipients.contains(node) && recipients.difference(self.scenario.nodes()).is_empty(),
-            "node {node} sends to {recipients:?}"
+            !recipients.contains(id.node)
+                && recipients.difference(self.scenario.nodes()).is_empty(),
+            "node {id} sends to {recipients:?}"
         );
-        if self.host(node).is_malicious {
-            return self.send_through_behaviour(node, recipients, envelope.message);
+        if self.hosts[id].is_malicious {
+            return self.send_through_behaviour(id, recipients, envelope.message);
         }
-        let observed = ObservedNode::new(&self.hosts, node, self.now());
+        let observed = ObservedNode::new(&self.hosts, id, self.now());
         self.checker.observe_message(observed, &envelope)?;
-        self.transmit(node, recipients, envelope)
+        self.transmit(id, recipients, envelope)
     }
 
-    fn start_sync(&mut self, node: NodeId, directory: Directory) {
-        let host = self.host_mut(node);
+    fn start_sync(&mut self, id: HostId, directory: Directory) {
+        let host = &mut self.hosts[id];
         let (write_count, generation) = (host.disk.count_unsynced(directory), host.generation);
         if write_count == 0 || std::mem::replace(&mut host.is_syncing[directory as usize], true) {
             return;
         }
         let mut range_ms = self.scenario.sync_ms.clone();
-        for fault in self.faults.iterate_active(self.scenario) {
+        for fault in self.faults.iterate_for_log(self.scenario, id.log) {
             if let Fault::SlowDisk(nodes, slow_directory, max_delay_ms) = fault
-                && nodes.contains(node)
+                && nodes.contains(id.node)
                 && *slow_directory == directory
             {
                 range_ms = *range_ms.start()..=range_ms.end() + max_delay_ms;
-                self.hosts[usize::from(node.0) - 1].slow_syncs[directory as usize] =
-                    Some(Fault::SlowDisk(node.into(), directory, *max_delay_ms));
+                self.hosts[id].slow_syncs[directory as usize] =
+                    Some(Fault::SlowDisk(id.node.into(), directory, *max_delay_ms));
             }
         }
         let delay = self.draw_duration(&range_ms);
@@ -417,23 +436,23 @@ impl Simulation<'_> {
             directory,
             write_count,
         };
-        self.queue.schedule_after(delay, Task::Host(node, task));
+        self.queue.schedule_after(delay, Task::Host(id, task));
     }
 
-    fn finish_sync(&mut self, node: NodeId, directory: Directory, write_count: usize) {
+    fn finish_sync(&mut self, id: HostId, directory: Directory, write_count: usize) {
         self.report.sync_count += 1;
-        if (self.host_mut(node).slow_syncs[directory as usize].take()).is_some() {
+        if (self.hosts[id].slow_syncs[directory as usize].take()).is_some() {
             self.report_active_faults();
         }
-        let crash_side = self.count_sync(node);
-        let host = &mut self.hosts[usize::from(node.0) - 1];
+        let crash_side = self.count_sync(id);
+        let host = &mut self.hosts[id];
         if crash_side != Some(SyncSide::Before) {
             let write_count = host.disk.sync_writes(directory, write_count);
             host.is_syncing[directory as usize] = false;
             self.checker
-                .observe_durable_batches(node, &mut host.disk, self.queue.now());
+                .observe_durable_batches(id, &mut host.disk, self.queue.now());
             self.queue_event(
-                node,
+                id,
                 Event::Synced {
                     directory,
                     write_count,
@@ -441,37 +460,43 @@ impl Simulation<'_> {
             );
         }
         if crash_side.is_some() {
-            self.host_mut(node).disk.discard_unsynced(directory);
-            self.crash_node(node, Damage::Intact, Damage::Intact);
+            self.hosts[id].disk.discard_unsynced(directory);
+            self.crash_machine(
+                self.scenario.get_machine(id),
+                Damage::Intact,
+                Damage::Intact,
+            );
         }
     }
 
-    fn start_job(&mut self, node: NodeId, job: Job) {
+    fn start_job(&mut self, id: HostId, job: Job) {
         let task = HostTask::FinishJob {
-            generation: self.host(node).generation,
+            generation: self.hosts[id].generation,
             job,
         };
         let mut delay = self.draw_duration(&self.scenario.job_ms);
-        for fault in self.faults.iterate_active(self.scenario) {
+        for fault in self.faults.iterate_for_log(self.scenario, id.log) {
             if let Fault::SlowWorkers(nodes, delay_ms) = *fault
-                && nodes.contains(node)
+                && nodes.contains(id.node)
             {
                 delay += Duration::from_millis(delay_ms);
             }
         }
-        self.queue.schedule_after(delay, Task::Host(node, task));
+        self.queue.schedule_after(delay, Task::Host(id, task));
     }
 
-    fn finish_job(&mut self, node: NodeId, job: Job) {
-        if self.has_fault(|fault| matches!(fault, Fault::JobBacklog(nodes) if nodes.contains(node)))
-        {
-            return self.host_mut(node).backlog.push(job);
+    fn finish_job(&mut self, id: HostId, job: Job) {
+        if self.has_fault(
+            id.log,
+            |fault| matches!(fault, Fault::JobBacklog(nodes) if nodes.contains(id.node)),
+        ) {
+            return self.hosts[id].backlog.push(job);
         }
-        tracing::trace!(now = ?self.now(), %node, name = job.name(), "job");
+        tracing::trace!(now = ?self.now(), node = %id, name = job.name(), "job");
         *self.report.job_counts.entry(job.name()).or_default() += 1;
-        let files = self.hosts[usize::from(node.0) - 1].disk.current_files();
+        let files = self.hosts[id].disk.current_files();
         // A batch verification of signatures stops drawing at an invalid one, in hash table order.
         let output = job.run(files, &mut Random::from_rng(&mut self.random));
-        self.queue_event(node, Event::JobDone(output));
+        self.queue_event(id, Event::JobDone(output));
     }
 }

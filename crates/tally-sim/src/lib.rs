@@ -31,6 +31,7 @@ mod report;
 mod scenario;
 mod shards;
 mod simulation;
+mod topology;
 mod workload;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

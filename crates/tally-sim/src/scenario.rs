@@ -1,5 +1,6 @@
 //! The complete description of one run. Equal scenarios give equal runs.
 
+use std::num::NonZeroU8;
 use std::ops::RangeInclusive;
 
 use tally_protocol::{NodeId, NodeSet};
@@ -48,6 +49,9 @@ pub struct Scenario {
     pub clock_offsets_ms: Vec<(NodeId, i64)>,
     /// The malicious nodes.
     pub malicious: Vec<(NodeId, MaliciousBehaviour)>,
+    /// The index of the machine on which each firm runs each shard. Machine 0 runs the coordinator, and
+    /// the shards beyond the end of this list.
+    pub shard_machines: Vec<u8>,
     /// The consecutive rounds.
     pub rounds: Vec<RoundPlan>,
     /// The faults.
@@ -65,6 +69,8 @@ pub struct RoundPlan {
     pub claim_period_ms: u64,
     /// The manifest's `outage_hold_ms`.
     pub outage_hold_ms: u64,
+    /// The manifest's `shard_count`.
+    pub shard_count: NonZeroU8,
     /// The size of the roster.
     pub carrier_count: u32,
     /// The number of lanes, at least 3. The last one gets too few bids to be decrypted.
@@ -97,6 +103,7 @@ impl Default for RoundPlan {
             burst_period_ms: 300,
             claim_period_ms: 4_000,
             outage_hold_ms: 0,
+            shard_count: NonZeroU8::MIN,
             carrier_count: 6,
             lane_count: 3,
             has_late_bids: true,
@@ -312,6 +319,14 @@ pub struct ScheduledFault {
     pub end: FaultEnd,
     /// The fault.
     pub fault: Fault,
+    /// The index of the one machine of each affected firm that it hits, or `None` for all of them.
+    pub machine: Option<u8>,
+}
+
+impl ScheduledFault {
+    pub(crate) fn hits_machine(&self, index: u8) -> bool {
+        self.machine.is_none_or(|machine| machine == index)
+    }
 }
 
 /// Returns the nodes with these numbers.
@@ -342,14 +357,20 @@ impl Scenario {
             grace_ms: 2_000,
             clock_offsets_ms: Vec::new(),
             malicious: Vec::new(),
+            shard_machines: Vec::new(),
             rounds: vec![RoundPlan::default()],
             faults: Vec::new(),
         }
     }
 
-    /// Adds a fault.
+    /// Adds a fault of whole firms.
     pub fn with_fault(mut self, start: Trigger, end: FaultEnd, fault: Fault) -> Self {
-        self.faults.push(ScheduledFault { start, end, fault });
+        self.faults.push(ScheduledFault {
+            start,
+            end,
+            fault,
+            machine: None,
+        });
         self
     }
 

@@ -1,5 +1,6 @@
 //! The event loop, which owns every part of a run.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -12,8 +13,10 @@ use crate::checker::Checker;
 use crate::exchange::{Exchange, ExchangeTask};
 use crate::faults::FaultSchedule;
 use crate::fixture::{add_offset, create_committee, to_wall_time};
-use crate::host::{Host, HostTask};
+use crate::host::HostTask;
+use crate::network::InboundLink;
 use crate::queue::EventQueue;
+use crate::topology::{HostId, Hosts, MachineId};
 use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
 
 /// How long the committee may go without reaching a milestone while no timed fault is active.
@@ -23,7 +26,7 @@ const SLOW_WORKER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Something that happens at a scheduled time.
 pub(crate) enum Task {
-    Host(NodeId, HostTask),
+    Host(HostId, HostTask),
     Exchange(ExchangeTask),
     Carrier(CarrierTask),
     /// The index is into [`Scenario::faults`].
@@ -37,7 +40,8 @@ pub(crate) struct Simulation<'a> {
     pub(crate) committee: Committee,
     pub(crate) random: Random,
     pub(crate) queue: EventQueue<Task>,
-    pub(crate) hosts: Vec<Host>,
+    pub(crate) hosts: Hosts,
+    pub(crate) links: BTreeMap<MachineId, InboundLink>,
     pub(crate) faults: FaultSchedule,
     pub(crate) exchange: Exchange,
     pub(crate) carriers: Carriers,
@@ -56,14 +60,11 @@ impl<'a> Simulation<'a> {
             scenario,
             random: Random::seed_from_u64(scenario.seed),
             queue: EventQueue::new(),
-            hosts: scenario
-                .nodes()
-                .iter()
-                .map(|node| Host::new(scenario, node))
-                .collect(),
+            hosts: Hosts::new(scenario),
+            links: BTreeMap::new(),
             faults: FaultSchedule::default(),
             exchange: Exchange::default(),
-            carriers: Carriers::new(scenario),
+            carriers: Carriers::default(),
             checker: Checker::new(scenario, committee.clone()),
             report: Report::default(),
             trace: blake3::Hasher::new(),
@@ -75,10 +76,9 @@ impl<'a> Simulation<'a> {
     /// Runs until every honest node has ended the last round and the clients are done, and checks
     /// the promises.
     pub(crate) fn run(mut self) -> Result<Report, Violation> {
-        self.scenario
-            .nodes()
-            .iter()
-            .for_each(|node| self.start_replica(node));
+        for id in self.scenario.list_hosts() {
+            self.start_host(id);
+        }
         self.queue
             .schedule_after(Duration::ZERO, Task::Exchange(ExchangeTask::Poll));
         while !self.is_finished() {
@@ -92,14 +92,14 @@ impl<'a> Simulation<'a> {
                 .pop_event()
                 .expect("the exchange always polls again")
             {
-                Task::Host(node, task) => self.run_host_task(node, task)?,
+                Task::Host(id, task) => self.run_host_task(id, task)?,
                 Task::Exchange(task) => self.run_exchange_task(task),
                 Task::Carrier(task) => self.run_carrier_task(task)?,
                 Task::StartFault(index) => self.start_fault(index),
                 Task::EndFault(index) => self.end_fault(index),
                 Task::TakeBackups(trigger) => {
-                    for host in &mut self.hosts {
-                        host.disk.take_backup(trigger);
+                    for id in self.scenario.list_hosts() {
+                        self.hosts[id].disk.take_backup(trigger);
                     }
                 }
             }
@@ -119,7 +119,8 @@ impl<'a> Simulation<'a> {
         let elapsed = self.now().saturating_sub(self.progress_time);
         elapsed > SLOW_WORKER_PROGRESS_TIMEOUT
             || elapsed > PROGRESS_TIMEOUT
-                && !self.has_fault(|fault| matches!(fault, Fault::SlowWorkers(..)))
+                && !(self.faults.iterate_active(self.scenario))
+                    .any(|scheduled| matches!(scheduled.fault, Fault::SlowWorkers(..)))
     }
 
     /// Checks that a stall is one that the promises allow, and returns whether there is a remedy:
@@ -143,6 +144,7 @@ impl<'a> Simulation<'a> {
             && self.now() > self.faults.last_event_time
             && self
                 .hosts
+                .as_slice()
                 .iter()
                 .all(|host| host.is_malicious || host.has_ended(round_count))
             && (self.carriers.is_idle() || self.now() > self.progress_time + VERDICT_TIMEOUT)
@@ -150,14 +152,6 @@ impl<'a> Simulation<'a> {
 
     pub(crate) fn now(&self) -> Duration {
         self.queue.now()
-    }
-
-    pub(crate) fn host(&self, node: NodeId) -> &Host {
-        &self.hosts[usize::from(node.0) - 1]
-    }
-
-    pub(crate) fn host_mut(&mut self, node: NodeId) -> &mut Host {
-        &mut self.hosts[usize::from(node.0) - 1]
     }
 
     pub(crate) fn choose_node(&mut self) -> NodeId {

@@ -285,6 +285,7 @@ impl Simulation<'_> {
             );
             let facts = ItemFacts {
                 kind,
+                log: self.scenario.get_carrier_log(round.id(), carrier_index),
                 carrier_index,
                 content,
                 defect,

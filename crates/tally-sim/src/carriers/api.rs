@@ -1,12 +1,12 @@
-//! A node's API thread. It does one thing at a time, so each handshake and request delays the others.
+//! A machine's API thread. It does one thing at a time, so each handshake and request delays the others.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tally_client::{Call, Response};
+use tally_protocol::Answers;
 use tally_protocol::api::{ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
-use tally_protocol::{Answers, NodeId};
 use tally_replica::{Event, Request, RequestId};
 
 use super::CarrierTask;
@@ -16,6 +16,7 @@ use super::status::StatusPolls;
 use crate::Violation;
 use crate::checker::ObservedNode;
 use crate::simulation::Simulation;
+use crate::topology::{HostId, MachineId};
 
 // The processor time of an unloaded node (journal/simulated-clients.md).
 const HANDSHAKE_COST: Duration = Duration::from_micros(450);
@@ -68,11 +69,15 @@ impl Api {
 
 impl Simulation<'_> {
     pub(super) fn queue_handshake(&mut self, handshake: Handshake) {
-        let (now, api) = (self.now(), self.carriers.get_api(handshake.node));
+        let (now, api) = (self.now(), self.carriers.get_api(handshake.machine));
         api.listen_queue.push_back(handshake);
         if api.listen_queue.len() == 1 {
             api.idle_at = now;
-            self.queue_work(handshake.node, Work::Handshake(handshake), HANDSHAKE_COST);
+            self.queue_work(
+                handshake.machine,
+                Work::Handshake(handshake),
+                HANDSHAKE_COST,
+            );
         }
     }
 
@@ -88,48 +93,46 @@ impl Simulation<'_> {
             Call::Outcomes { .. } => QUERY_COST,
             _ => STATUS_COST,
         };
-        self.queue_work(pending.request.node, Work::Request(id), cost);
+        self.queue_work(pending.machine, Work::Request(id), cost);
     }
 
     /// A request's cost includes its response, which still waits for the thread.
     pub(super) fn queue_output(&mut self, id: RequestId, output: Output) {
         let pending = self.carriers.requests.get(&id);
         if let Some(pending) = pending.filter(|pending| !pending.is_answered) {
-            self.queue_work(
-                pending.request.node,
-                Work::Write(id, output),
-                Duration::ZERO,
-            );
+            self.queue_work(pending.machine, Work::Write(id, output), Duration::ZERO);
         }
     }
 
-    fn queue_work(&mut self, node: NodeId, work: Work, cost: Duration) {
+    fn queue_work(&mut self, machine: MachineId, work: Work, cost: Duration) {
         let cost = cost * self.scenario.api_cost_factor;
         self.carriers
-            .get_api(node)
+            .get_api(machine)
             .run_queue
             .push_back((work, cost));
-        self.resume_api(node);
+        self.resume_api(machine);
     }
 
-    /// Starts the next work of the API thread of `node`, unless the thread is running.
-    pub(crate) fn resume_api(&mut self, node: NodeId) {
-        let api = self.carriers.get_api(node);
+    /// Starts the next work of the API thread of `machine`, unless the thread is running.
+    pub(crate) fn resume_api(&mut self, machine: MachineId) {
+        let api = self.carriers.get_api(machine);
         if let Some(&(_, cost)) = api.run_queue.front()
             && !std::mem::replace(&mut api.is_running, true)
         {
-            let task = CarrierTask::FinishWork(node, api.crash_count);
+            let task = CarrierTask::FinishWork(machine, api.crash_count);
             self.schedule_carrier_task(cost, task);
         }
     }
 
-    pub(super) fn finish_work(&mut self, node: NodeId, crash_count: u64) -> Result<(), Violation> {
+    pub(super) fn finish_work(
+        &mut self,
+        machine: MachineId,
+        crash_count: u64,
+    ) -> Result<(), Violation> {
         // A malicious node can use uploads while its replica is paused.
-        let (now, is_paused) = (
-            self.now(),
-            self.is_paused(node) && !self.host(node).is_malicious,
-        );
-        let api = self.carriers.get_api(node);
+        let (now, hosts) = (self.now(), self.scenario.list_machine_hosts(machine));
+        let is_paused = self.is_paused(hosts[0]) && !self.hosts[hosts[0]].is_malicious;
+        let api = self.carriers.get_api(machine);
         if api.crash_count != crash_count {
             return Ok(());
         }
@@ -141,7 +144,7 @@ impl Simulation<'_> {
             Work::Handshake(handshake) => {
                 api.listen_queue.pop_front();
                 if let Some(&next) = api.listen_queue.front() {
-                    self.queue_work(node, Work::Handshake(next), HANDSHAKE_COST);
+                    self.queue_work(machine, Work::Handshake(next), HANDSHAKE_COST);
                 }
                 let delay = self.draw_network_delay();
                 self.schedule_carrier_task(delay, CarrierTask::FinishHandshake(handshake));
@@ -149,15 +152,17 @@ impl Simulation<'_> {
             Work::Request(id) => self.serve_request(id)?,
             Work::Write(id, output) => self.write_output(id, output),
         }
-        let api = self.carriers.get_api(node);
+        let api = self.carriers.get_api(machine);
         let is_stalled = !api.listen_queue.is_empty() && now >= api.idle_at + MAX_LISTEN_DELAY;
         if is_stalled {
             self.checker.last_api_stall_time = Some(now);
         }
         if std::mem::replace(&mut api.is_stalled, is_stalled) != is_stalled {
-            self.queue_event(node, Event::ApiStalled(is_stalled));
+            for host in hosts {
+                self.queue_event(host, Event::ApiStalled(is_stalled));
+            }
         }
-        self.resume_api(node);
+        self.resume_api(machine);
         Ok(())
     }
 
@@ -178,7 +183,7 @@ impl Simulation<'_> {
         let Some(pending) = self.carriers.requests.get(&id) else {
             return Ok(());
         };
-        let (node, operation) = (pending.request.node, pending.operation);
+        let (host, machine, operation) = (pending.host, pending.machine, pending.operation);
         let (request, max_wait, is_acknowledged) = match pending.request.call.clone() {
             Call::Submit {
                 submission, wait, ..
@@ -194,11 +199,11 @@ impl Simulation<'_> {
                 return Ok(());
             }
             Call::Status => {
-                self.serve_status(node, id, String::new(), Duration::ZERO);
+                self.serve_status(machine, id, String::new(), Duration::ZERO);
                 return Ok(());
             }
             Call::StatusChange { since, wait } => {
-                self.serve_status(node, id, since, wait);
+                self.serve_status(machine, id, since, wait);
                 return Ok(());
             }
             Call::Document(_) => unreachable!("no simulated client runs a Download"),
@@ -219,14 +224,14 @@ impl Simulation<'_> {
             let task = CarrierTask::Write(id, Output::Acknowledgement);
             self.schedule_carrier_task(ACKNOWLEDGEMENT_DELAY, task);
         }
-        if self.host(node).is_malicious {
+        if self.hosts[host].is_malicious {
             let now = self.now();
-            (self.checker).observe_malicious_upload(id, submission_index, node, &request, now);
+            (self.checker).observe_malicious_upload(id, submission_index, host, &request, now);
         }
-        if let Some(answers) = self.forge_answers(node, &request)? {
+        if let Some(answers) = self.forge_answers(host, &request)? {
             self.queue_output(id, Output::Response(Response::Answers(answers)));
         }
-        (self.checker).add_request(id, submission_index, node, request.clone(), max_wait);
+        (self.checker).add_request(id, submission_index, host, request.clone(), max_wait);
         let event = Event::Request {
             id,
             request,
@@ -235,17 +240,17 @@ impl Simulation<'_> {
             age: Duration::ZERO,
             authentication: None,
         };
-        self.queue_event(node, event);
+        self.queue_event(host, event);
         Ok(())
     }
 
     pub(crate) fn respond_to_client(
         &mut self,
-        node: NodeId,
+        host: HostId,
         id: RequestId,
         response: Result<Answers, ApiError>,
     ) -> Result<(), Violation> {
-        let observed = ObservedNode::new(&self.hosts, node, self.now());
+        let observed = ObservedNode::new(&self.hosts, host, self.now());
         self.checker.observe_response(observed, id, &response)?;
         let has_certificate = response
             .as_ref()
@@ -256,9 +261,9 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Fails the requests that the replica of `node` has not answered before the end of its round.
-    pub(crate) fn fail_requests(&mut self, node: NodeId) {
-        for id in self.checker.take_unanswered(node) {
+    /// Fails the requests that the replica of `host` has not answered before the end of its round.
+    pub(crate) fn fail_requests(&mut self, host: HostId) {
+        for id in self.checker.take_unanswered(host) {
             let error = ApiError::new(ErrorCode::NotAvailable, "the round ended");
             self.queue_output(id, Output::Response(Response::Error(error)));
         }

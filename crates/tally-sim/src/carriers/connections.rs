@@ -1,9 +1,9 @@
-//! The connections from clients to nodes: at most one for each pair, as with HTTP/2.
+//! The connections from clients to machines: at most one for each pair, as with HTTP/2.
 
 use std::time::Duration;
 
 use tally_client::{Call, Response};
-use tally_protocol::NodeId;
+
 use tally_replica::RequestId;
 
 use super::api::Output;
@@ -11,6 +11,7 @@ use super::driver::{OperationId, PendingRequest};
 use super::{CarrierTask, Carriers};
 use crate::network::Traffic;
 use crate::simulation::{Simulation, Task};
+use crate::topology::MachineId;
 
 /// A node closes a connection that has had no request for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -21,7 +22,7 @@ const MAX_SILENCE: Duration = Duration::from_secs(10);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Handshake {
     carrier_index: u32,
-    pub(super) node: NodeId,
+    pub(super) machine: MachineId,
     /// The request that started it, which it outlives.
     request_id: RequestId,
 }
@@ -43,13 +44,13 @@ impl Carriers {
     fn find_connection(&mut self, id: RequestId) -> Option<&mut Connection> {
         let pending = self.requests.get(&id)?;
         let client = self.clients.get_mut(&pending.carrier_index)?;
-        client.connections.get_mut(&pending.request.node)
+        client.connections.get_mut(&pending.machine)
     }
 
     /// Returns the connection that waits for `handshake`, unless it was reset.
     fn find_opening_connection(&mut self, handshake: Handshake) -> Option<&mut Connection> {
         let connections = &mut self.get_client(handshake.carrier_index).connections;
-        (connections.get_mut(&handshake.node)).filter(|open| open.handshake == Some(handshake))
+        (connections.get_mut(&handshake.machine)).filter(|open| open.handshake == Some(handshake))
     }
 }
 
@@ -57,8 +58,8 @@ impl Simulation<'_> {
     /// Sends request `id` on the connection to its node, and opens one if there is none.
     pub(super) fn send_request(&mut self, id: RequestId) {
         let (now, pending) = (self.now(), &self.carriers.requests[&id]);
-        let (carrier_index, node) = (pending.carrier_index, pending.request.node);
-        if self.host(node).replica.is_none() || self.is_blocked(pending) {
+        let (carrier_index, machine) = (pending.carrier_index, pending.machine);
+        if !self.hosts[pending.host].is_running || self.is_blocked(pending) {
             let delay = self.draw_network_delay();
             return self.fail_request(id, delay, "connection refused");
         }
@@ -71,7 +72,7 @@ impl Simulation<'_> {
             None => {
                 let handshake = Handshake {
                     carrier_index,
-                    node,
+                    machine,
                     request_id: id,
                 };
                 let connection = Connection {
@@ -82,7 +83,7 @@ impl Simulation<'_> {
                     silent_since: Some(now),
                 };
                 let connections = &mut self.carriers.get_client(carrier_index).connections;
-                connections.insert(node, connection);
+                connections.insert(machine, connection);
                 self.report.connection_count += 1;
                 // TCP takes a round trip before the first TLS message.
                 let delay = (0..3).map(|_| self.draw_network_delay()).sum();
@@ -131,12 +132,12 @@ impl Simulation<'_> {
         }
         let now = self.now();
         let mut time = now + self.draw_network_delay();
-        let request = &self.carriers.requests[&id].request;
+        let PendingRequest { request, host, .. } = &self.carriers.requests[&id];
         let byte_count = request.get_body().map_or(0, |(_, body)| body.len());
         self.report.sent_size += byte_count as u64;
         if matches!(request.call, Call::Submit { .. }) {
             self.report.uploaded_size += byte_count as u64;
-            time += self.reserve_link(request.node, byte_count, Traffic::Upload);
+            time += self.reserve_link(*host, byte_count, Traffic::Upload);
         }
         let connection = (self.carriers.find_connection(id)).expect("the connection is open");
         connection.silent_since.get_or_insert(now);
@@ -173,7 +174,7 @@ impl Simulation<'_> {
     /// Has the next request open another connection, if that of request `id` has been silent for long.
     pub(super) fn drop_silent_connection(&mut self, id: RequestId) {
         let (now, pending) = (self.now(), &self.carriers.requests[&id]);
-        let (carrier_index, node) = (pending.carrier_index, pending.request.node);
+        let (carrier_index, machine) = (pending.carrier_index, pending.machine);
         let is_awaited = !pending.is_cancelled;
         if let Some(connection) = self.carriers.find_connection(id)
             && is_awaited
@@ -181,20 +182,21 @@ impl Simulation<'_> {
             && (connection.silent_since).is_some_and(|time| now >= time + MAX_SILENCE)
         {
             let connections = &mut self.carriers.get_client(carrier_index).connections;
-            connections.remove(&node);
+            connections.remove(&machine);
         }
     }
 
-    /// Resets the connections of `node`, which has crashed.
-    pub(crate) fn reset_connections(&mut self, node: NodeId) {
-        self.checker.take_unanswered(node);
-        self.carriers.get_api(node).reset();
+    /// Resets the connections of `machine`, which has crashed.
+    pub(crate) fn reset_connections(&mut self, machine: MachineId) {
+        for id in self.scenario.list_machine_hosts(machine) {
+            self.checker.take_unanswered(id);
+        }
+        self.carriers.get_api(machine).reset();
         for client in self.carriers.clients.values_mut() {
-            client.connections.remove(&node);
+            client.connections.remove(&machine);
         }
         let requests = self.carriers.requests.iter();
-        let ids =
-            requests.filter_map(|(id, pending)| (pending.request.node == node).then_some(*id));
+        let ids = requests.filter_map(|(id, pending)| (pending.machine == machine).then_some(*id));
         for id in Vec::from_iter(ids) {
             self.fail_request(id, Duration::ZERO, "connection reset");
         }

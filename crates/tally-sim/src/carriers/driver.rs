@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_client::{Call, Command, NodeHealth, Operation, Request, Response};
+use tally_history::LogId;
 use tally_replica::RequestId;
 
 use super::api::Output;
 use super::{CarrierTask, Carriers};
 use crate::Violation;
 use crate::simulation::{Simulation, Task};
+use crate::topology::{HostId, MachineId};
 
 /// The `Retry-After` that a node sends with every retryable error.
 const RETRY_AFTER: &str = "1";
@@ -45,6 +47,9 @@ pub(super) struct PendingRequest {
     pub carrier_index: u32,
     pub operation: OperationId,
     pub request: Request,
+    /// The host of the carrier's shard at the node of `request`, and its machine.
+    pub host: HostId,
+    pub machine: MachineId,
     local_id: tally_client::RequestId,
     pub is_cancelled: bool,
     /// Whether the end of the response, or a reset, is on its way.
@@ -168,8 +173,20 @@ impl Simulation<'_> {
         request: Request,
     ) {
         let timeout = request.timeout();
+        let carrier_index = self.carriers.get_carrier_index(operation);
+        let round = match &request.call {
+            Call::Submit { submission, .. } => Some(submission.header().round),
+            Call::Outcomes { round, .. } => Some(*round),
+            _ => (self.carriers.get_client(carrier_index).round.as_ref()).map(|round| round.id()),
+        };
+        let log = round.map_or(LogId::Control, |round| {
+            self.scenario.get_carrier_log(round, carrier_index)
+        });
+        let host = HostId::new(log, request.node);
         let pending = PendingRequest {
-            carrier_index: self.carriers.get_carrier_index(operation),
+            carrier_index,
+            host,
+            machine: self.scenario.get_machine(host),
             operation,
             request,
             local_id,

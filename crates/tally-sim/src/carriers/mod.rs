@@ -33,8 +33,9 @@ use self::driver::{Driver, OperationId, PendingRequest};
 use crate::checker::require;
 use crate::fixture::{get_round_id, to_wall_time};
 use crate::simulation::{Simulation, Task};
+use crate::topology::{HostId, MachineId};
 use crate::workload::Intent;
-use crate::{Promise, Report, Scenario, Violation};
+use crate::{Promise, Report, Violation};
 
 const ROUND_RETRY_DELAY: Duration = Duration::from_millis(40);
 /// That of the page.
@@ -56,9 +57,9 @@ pub(crate) enum CarrierTask {
     /// The request arrives at its node.
     Arrive(RequestId),
     /// The API thread has spent the time of its current work. The number is its `crash_count`.
-    FinishWork(NodeId, u64),
-    /// The node looks for long polls to answer.
-    CheckStatus(NodeId),
+    FinishWork(MachineId, u64),
+    /// The machine looks for long polls to answer.
+    CheckStatus(MachineId),
     /// The node has the next part of a response.
     Write(RequestId, Output),
     /// That part arrives at the client.
@@ -74,7 +75,7 @@ struct Client {
     /// The last round that it has downloaded, and the last that `watch` has been given.
     round: Option<Arc<VerifiedRound>>,
     watched_round: Option<RoundId>,
-    connections: BTreeMap<NodeId, Connection>,
+    connections: BTreeMap<MachineId, Connection>,
 }
 
 /// The submissions that a carrier sends at one time.
@@ -110,18 +111,10 @@ pub(crate) struct Carriers {
     submissions: Vec<SentSubmission>,
     request_count: u64,
     requests: BTreeMap<RequestId, PendingRequest>,
-    apis: BTreeMap<NodeId, Api>,
+    apis: BTreeMap<MachineId, Api>,
 }
 
 impl Carriers {
-    pub(crate) fn new(scenario: &Scenario) -> Self {
-        let apis = scenario.nodes().iter().map(|node| (node, Api::default()));
-        Self {
-            apis: apis.collect(),
-            ..Self::default()
-        }
-    }
-
     pub(crate) fn is_idle(&self) -> bool {
         (self.uploads.iter()).all(|upload| upload.transfer.operation.next_wakeup().is_none())
     }
@@ -146,8 +139,8 @@ impl Carriers {
         (self.clients.get_mut(&carrier_index)).expect("the carrier's client has started")
     }
 
-    fn get_api(&mut self, node: NodeId) -> &mut Api {
-        (self.apis.get_mut(&node)).expect("the node is in the committee")
+    fn get_api(&mut self, machine: MachineId) -> &mut Api {
+        self.apis.entry(machine).or_default()
     }
 }
 
@@ -164,8 +157,10 @@ impl Simulation<'_> {
             CarrierTask::ArriveHandshake(handshake) => self.accept_connection(handshake),
             CarrierTask::FinishHandshake(handshake) => self.finish_handshake(handshake),
             CarrierTask::Arrive(id) => self.receive_request(id),
-            CarrierTask::FinishWork(node, crash_count) => self.finish_work(node, crash_count)?,
-            CarrierTask::CheckStatus(node) => self.check_status(node),
+            CarrierTask::FinishWork(machine, crash_count) => {
+                self.finish_work(machine, crash_count)?
+            }
+            CarrierTask::CheckStatus(machine) => self.check_status(machine),
             CarrierTask::Write(id, output) => self.queue_output(id, output),
             CarrierTask::Read(id, output) => self.read_output(id, output),
         }
@@ -308,9 +303,8 @@ impl Simulation<'_> {
 
     /// Asks a random node for the round, and returns whether the client accepts the reply.
     fn download_round(&mut self, round_id: RoundId) -> Result<bool, Violation> {
-        let node = self.choose_node();
-        let served = self
-            .host(node)
+        let node = HostId::coordinator(self.choose_node());
+        let served = self.hosts[node]
             .replica
             .as_ref()
             .and_then(|replica| replica.get_round());

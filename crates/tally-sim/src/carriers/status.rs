@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use tally_client::Response;
-use tally_protocol::{NodeId, RoundStatus};
+use tally_protocol::RoundStatus;
 use tally_replica::RequestId;
 
 use super::CarrierTask;
 use super::api::Output;
 use crate::simulation::Simulation;
+use crate::topology::{HostId, MachineId};
 
 /// How often the status is compared while clients wait for it to change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -20,7 +21,7 @@ struct StatusPoll {
     ends_at: Duration,
 }
 
-/// The status requests that one node has not answered.
+/// The status requests that one machine has not answered.
 #[derive(Default)]
 pub(super) struct StatusPolls {
     polls: Vec<StatusPoll>,
@@ -34,31 +35,31 @@ impl Simulation<'_> {
     /// Answers request `id` after `wait`, or once the certified tag differs from `since`.
     pub(super) fn serve_status(
         &mut self,
-        node: NodeId,
+        machine: MachineId,
         id: RequestId,
         since: String,
         wait: Duration,
     ) {
         let ends_at = self.now() + wait;
-        let polls = &mut self.carriers.get_api(node).status_polls.polls;
+        let polls = &mut self.carriers.get_api(machine).status_polls.polls;
         polls.push(StatusPoll { id, since, ends_at });
-        self.answer_status_polls(node);
+        self.answer_status_polls(machine);
     }
 
-    pub(super) fn check_status(&mut self, node: NodeId) {
-        let (now, state) = (self.now(), &mut self.carriers.get_api(node).status_polls);
+    pub(super) fn check_status(&mut self, machine: MachineId) {
+        let (now, state) = (self.now(), &mut self.carriers.get_api(machine).status_polls);
         if state.check_time.take_if(|time| *time == now).is_some() {
-            self.answer_status_polls(node);
+            self.answer_status_polls(machine);
         }
     }
 
-    fn answer_status_polls(&mut self, node: NodeId) {
+    fn answer_status_polls(&mut self, machine: MachineId) {
         let now = self.now();
-        let Some(replica) = &self.host(node).replica else {
+        let Some(replica) = &self.hosts[HostId::coordinator(machine.node)].replica else {
             return;
         };
         let status = replica.get_status();
-        let state = &mut self.carriers.get_api(node).status_polls;
+        let state = &mut self.carriers.get_api(machine).status_polls;
         if status.certificate.is_some() && status.certificate != state.certificate {
             state.certificate.clone_from(&status.certificate);
             let certified = status
@@ -72,7 +73,7 @@ impl Simulation<'_> {
         let due_polls = Vec::from_iter(state.polls.extract_if(.., is_due));
         if !state.polls.is_empty() && state.check_time.is_none() {
             state.check_time = Some(now + WATCH_INTERVAL);
-            self.schedule_carrier_task(WATCH_INTERVAL, CarrierTask::CheckStatus(node));
+            self.schedule_carrier_task(WATCH_INTERVAL, CarrierTask::CheckStatus(machine));
         }
         for poll in due_polls {
             let response = Response::Status(Box::new(status.clone()));

@@ -12,6 +12,7 @@ use tally_replica::{Request, RequestId};
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_milliseconds};
 use crate::host::TIMER_RESOLUTION;
+use crate::topology::HostId;
 use crate::{Promise, Violation};
 
 /// How long a node may take to learn of an extension from a peer.
@@ -20,7 +21,7 @@ const EXTENSION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A request that a node has received and not answered.
 pub(super) struct OpenRequest {
     client_index: usize,
-    node: NodeId,
+    node: HostId,
     request: Request,
     max_wait: Duration,
     /// When the replica got the request.
@@ -44,7 +45,7 @@ impl Checker<'_> {
         &mut self,
         id: RequestId,
         client_index: usize,
-        node: NodeId,
+        node: HostId,
         request: Request,
         max_wait: Duration,
     ) {
@@ -65,13 +66,13 @@ impl Checker<'_> {
         &mut self,
         id: RequestId,
         client_index: usize,
-        node: NodeId,
+        node: HostId,
         request: &Request,
         time: Duration,
     ) {
         if let Request::Submit(submission) = request {
             let arrival = Arrival {
-                node,
+                node: node.node,
                 time,
                 close_time: None,
                 is_admitted: false,
@@ -85,7 +86,11 @@ impl Checker<'_> {
     /// Notes that a replica is about to handle a request.
     pub(crate) fn observe_request(
         &mut self,
-        ObservedNode { node, host, now }: ObservedNode,
+        ObservedNode {
+            id: node,
+            host,
+            now,
+        }: ObservedNode,
         id: RequestId,
     ) {
         let (Some(open), Some(replica)) = (self.requests.get_mut(&id), &host.replica) else {
@@ -101,7 +106,7 @@ impl Checker<'_> {
             let is_admitted = round == status.round && Some(host.read_clocks(now).wall) < deadline;
             let key = (open.client_index, id);
             let arrival = Arrival {
-                node,
+                node: node.node,
                 time: now,
                 close_time: self.find_expected_close(round, node, now),
                 is_admitted,
@@ -116,21 +121,22 @@ impl Checker<'_> {
     fn find_expected_close(
         &self,
         round: RoundId,
-        node: NodeId,
+        HostId { log, node }: HostId,
         now: Duration,
     ) -> Option<Timestamp> {
-        let known_times = &self.get_round(round).known_close_times;
+        let known_times = &self.get_round(round).logs[&log].known_close_times;
         let (own_time, _) = *known_times.get(&node)?;
         let start = now.saturating_sub(EXTENSION_TIMEOUT);
         let interval = to_milliseconds(start)..=to_milliseconds(now);
-        let peers = (self.timeline).find_connected_nodes(node, self.scenario.nodes(), &interval);
+        let peers =
+            self.timelines[&log].find_connected_nodes(node, self.scenario.nodes(), &interval);
         let entries = peers.iter().filter_map(|peer| known_times.get(&peer));
         let times =
             entries.filter_map(|(time, learned_at)| (*learned_at <= start).then_some(*time));
         Some(times.fold(own_time, Timestamp::max))
     }
 
-    pub(crate) fn take_unanswered(&mut self, node: NodeId) -> Vec<RequestId> {
+    pub(crate) fn take_unanswered(&mut self, node: HostId) -> Vec<RequestId> {
         self.requests
             .extract_if(.., |_, open| open.node == node)
             .map(|(id, _)| id)
@@ -146,9 +152,8 @@ impl Checker<'_> {
             ..
         }) = self.requests.get(&id)
         {
-            let mut states = self
-                .timeline
-                .get_states(*node, &(to_milliseconds(*time)..=to_milliseconds(now)));
+            let mut states = self.timelines[&node.log]
+                .get_states(node.node, &(to_milliseconds(*time)..=to_milliseconds(now)));
             let was_paused = states.any(|state| state.process == ProcessState::Paused);
             require!(
                 Promise::HostContract,
@@ -161,7 +166,7 @@ impl Checker<'_> {
 
     pub(crate) fn observe_response(
         &mut self,
-        ObservedNode { node, host, .. }: ObservedNode,
+        ObservedNode { id: node, host, .. }: ObservedNode,
         id: RequestId,
         response: &Result<Answers, ApiError>,
     ) -> Result<(), Violation> {
@@ -232,7 +237,7 @@ impl Checker<'_> {
     fn check_reason_is_final(
         &mut self,
         round: RoundId,
-        key: (NodeId, u64, ItemId),
+        key: (HostId, u64, ItemId),
         answer: &Answer,
     ) -> Result<(), Violation> {
         let reason = match answer {
@@ -261,17 +266,21 @@ impl Checker<'_> {
 
     fn observe_receipt(
         &mut self,
-        node: NodeId,
+        node: HostId,
         round: RoundId,
         receipt: &Receipt,
     ) -> Result<(), Violation> {
         let (id, verdict) = (receipt.outcome.id, receipt.outcome.refusal);
         require!(
             Promise::P1,
-            receipt.verify(&self.committee).is_ok(),
+            receipt.verify(self.get_committee(round, node.log)).is_ok(),
             "node {node} serves the invalid {receipt:?}"
         );
-        let holders = self.holders.get(&id).copied().unwrap_or_default();
+        let holders = self
+            .holders
+            .get(&(node.log, id))
+            .copied()
+            .unwrap_or_default();
         require!(
             Promise::P1,
             holders.len() >= self.committee.threshold(),
@@ -304,16 +313,15 @@ impl Checker<'_> {
 
     fn observe_refusal(
         &mut self,
-        node: NodeId,
+        node: HostId,
         round: RoundId,
         id: ItemId,
         reason: Reason,
         answers: &Answers,
     ) -> Result<(), Violation> {
-        let signed = answers
-            .refusal
-            .as_ref()
-            .filter(|signed| signed.signer == node && signed.verify(&self.committee).is_ok());
+        let signed = answers.refusal.as_ref().filter(|signed| {
+            signed.signer == node.node && signed.verify(self.get_committee(round, node.log)).is_ok()
+        });
         let record = self.get_round_mut(round);
         let (facts, model) = (&record.items[&id], &record.model);
         let is_justified = signed.is_some_and(|signed| match &signed.statement.scope {

@@ -1,6 +1,7 @@
 //! Checks P7 for claims. Outages move their deadline, and each node measures it for itself, so the
 //! precondition covers all the time from a claim's arrival to the end of the round.
 
+use tally_history::LogId;
 use tally_protocol::{Claim, ItemKind, NodeSet, RoundId};
 
 use super::answers::Arrival;
@@ -21,7 +22,8 @@ impl Checker<'_> {
         let record = self.get_round(round);
         for (index, client) in clients.iter().enumerate() {
             let header = client.submission.header();
-            let is_covered = |arrival| self.covers_claim(round, arrival);
+            let is_covered =
+                |arrival| self.covers_claim(round, record.items[&header.item_ids[0]].log, arrival);
             if (header.round, header.kind) != (round, ItemKind::Claim)
                 || !record.iterate_arrivals(index).any(is_covered)
             {
@@ -44,14 +46,15 @@ impl Checker<'_> {
     }
 
     /// Returns whether the node of `arrival` admitted it, and stayed in a group that can keep the set open.
-    fn covers_claim(&self, round: RoundId, arrival: &Arrival) -> bool {
+    fn covers_claim(&self, round: RoundId, log: LogId, arrival: &Arrival) -> bool {
         let Some(end) = self.get_milestone_time(round, Milestone::Checkpoint) else {
             return false;
         };
         let interval = to_milliseconds(arrival.time)..=to_milliseconds(end);
-        let is_intact = |node: &_| self.timeline.keeps_data(*node, &interval);
+        let timeline = &self.timelines[&log];
+        let is_intact = |node: &_| timeline.keeps_data(*node, &interval);
         arrival.is_admitted
-            && (self.list_timely_groups(&self.timeline, &interval).iter()).any(|group| {
+            && (self.list_timely_groups(timeline, &interval).iter()).any(|group| {
                 let members: NodeSet = (group.iter().filter(is_intact))
                     .filter(|node| !self.is_malicious(*node))
                     .collect();

@@ -18,7 +18,7 @@ use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
 use crate::carriers::SentSubmission;
 use crate::fixture::{MIN_BIDS, get_round_id};
-use crate::host::Host;
+use crate::topology::{HostId, Hosts};
 use crate::{Fault, Promise, Report, Violation};
 
 /// Returns those of the decrypted lanes' `totals` that one record of shares covers.
@@ -189,7 +189,7 @@ impl Checker<'_> {
     /// Checks a run that ends at `now`, and adds what it covered to `report`.
     pub(crate) fn check_rounds(
         &self,
-        hosts: &[Host],
+        hosts: &Hosts,
         clients: &[SentSubmission],
         now: Duration,
         report: &mut Report,
@@ -207,7 +207,7 @@ impl Checker<'_> {
                     .as_ref()
                     .map_or(Ok(()), |result| record.check_result(verified, result))?;
             }
-            self.check_locks(round)?;
+            (record.logs.keys()).try_for_each(|log| self.check_locks(round, *log))?;
             self.check_history(round, clients, now, report)?;
             let Some(checkpoint) = &record.checkpoint else {
                 continue;
@@ -260,13 +260,13 @@ impl Checker<'_> {
     fn audit_archives(
         &self,
         round: RoundId,
-        hosts: &[Host],
+        hosts: &Hosts,
         report: &mut Report,
     ) -> Result<Vec<Claim>, Violation> {
         let record = self.get_round(round);
         let (mut archives, mut claims, mut skipped_count) = (Vec::new(), Vec::new(), 0);
         for node in self.scenario.get_honest_nodes().iter() {
-            let files = hosts[usize::from(node.0) - 1].disk.get_files(round);
+            let files = hosts[HostId::coordinator(node)].disk.get_files(round);
             let plan = files
                 .and_then(|files| files.read_archive_plan())
                 .filter(|plan| {

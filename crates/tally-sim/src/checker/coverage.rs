@@ -86,11 +86,20 @@ impl Checker<'_> {
     ) {
         let record = self.get_round(round);
         for (_, id) in &record.model.counted_bids {
-            let replication_time = self.replication_times.get(id).unwrap_or(&now);
+            let replication_time = self
+                .replication_times
+                .get(&(record.items[id].log, *id))
+                .unwrap_or(&now);
             let delay = replication_time.saturating_sub(record.items[id].created_at);
             report.max_replication_delay = report.max_replication_delay.max(delay);
         }
         report.max_erasure_delay = report.max_erasure_delay.max(record.max_erasure_delay);
+        if record.reopened_shard_count > 0 {
+            *report
+                .case_counts
+                .entry("sealed_shard_is_reopened")
+                .or_default() += record.reopened_shard_count;
+        }
         for check in checks {
             *report.case_counts.entry(check.name).or_default() += check.case_count;
         }
@@ -118,7 +127,7 @@ impl Checker<'_> {
         // The list also has the items that waited for a worker.
         for id in &record.omitted_items {
             let facts = &record.items[id];
-            if self.holders.contains_key(id)
+            if self.holders.contains_key(&(facts.log, *id))
                 || get_slot(facts).is_none_or(|slot| bid_counts[&slot] < 2)
             {
                 continue;

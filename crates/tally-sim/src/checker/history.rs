@@ -1,66 +1,62 @@
 //! Records the faults and the clients' sends as a [`History`], and applies the checks that the
 //! simulator shares with runs of real processes.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_client::ItemReport;
 use tally_history::{
-    Check, CheckOptions, History, NodeState, ProcessState, SendRecord, Upload, check_verdicts,
+    Check, CheckOptions, History, LogId, NodeState, ProcessState, SendRecord, Upload,
+    check_verdicts,
 };
-use tally_protocol::{CarrierIndex, ItemKind, Manifest, NodeId, Reason, RoundId};
+use tally_protocol::{CarrierIndex, ItemKind, Manifest, Reason, RoundId};
 
 use super::coverage::Coverage;
 use super::{Checker, require};
 use crate::carriers::SentSubmission;
 use crate::fixture::{get_round_index, to_milliseconds, to_simulated_time};
-use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
+use crate::topology::HostId;
+use crate::{Fault, Milestone, Promise, Report, Violation};
 
 /// The number of grace periods by which the threat model lets malicious nodes delay a close.
 const MAX_CLOSE_DELAY_PERIODS: i64 = 9;
 
 impl Checker<'_> {
-    /// Notes the damage that `fault` does to data directories when it starts.
-    pub(crate) fn observe_damage(&mut self, fault: &Fault) {
-        let nodes = match *fault {
-            Fault::Crash { nodes, data, .. } if data != Damage::Intact => nodes,
-            Fault::CorruptBatches(node) => node.into(),
-            _ => return,
-        };
-        for node in nodes.iter() {
-            *self.data_loss_counts.entry(node).or_default() += 1;
-            // A node can have lost an extension with its data.
-            if matches!(fault, Fault::Crash { .. }) {
-                for record in &mut self.rounds {
-                    let close_time =
-                        (record.round.as_ref()).map(|round| round.manifest().close_time);
-                    record
-                        .known_close_times
-                        .extend(close_time.map(|time| (node, (time, Duration::ZERO))));
-                }
-            }
+    /// Notes that some batches of `id` have become unreadable.
+    pub(crate) fn observe_corruption(&mut self, id: HostId) {
+        *self.data_loss_counts.entry(id).or_default() += 1;
+    }
+
+    /// Notes that the data directory of `id` is old or empty. It can have lost an extension with it.
+    pub(crate) fn observe_data_loss(&mut self, id: HostId) {
+        self.observe_corruption(id);
+        for record in &mut self.rounds {
+            let close_time = (record.round.as_ref()).map(|round| round.manifest().close_time);
+            let known_times = &mut record.get_log_mut(id.log).known_close_times;
+            known_times.extend(close_time.map(|time| (id.node, (time, Duration::ZERO))));
         }
     }
 
-    /// Notes that exactly `faults` are active from `time_ms` on.
-    pub(crate) fn observe_faults(&mut self, time_ms: i64, faults: &[&Fault]) {
-        let states = self
-            .scenario
-            .nodes()
-            .iter()
-            .map(|node| self.derive_state(node, faults))
+    /// Notes that exactly `faults` are active on the machines of `log` from `time_ms` on.
+    pub(crate) fn observe_faults(&mut self, log: LogId, time_ms: i64, faults: &[&Fault]) {
+        let nodes = self.scenario.nodes().iter();
+        let states = nodes
+            .map(|node| self.derive_state(HostId::new(log, node), faults))
             .collect();
-        self.timeline.add_change(time_ms, states);
+        self.timelines
+            .entry(log)
+            .or_default()
+            .add_change(time_ms, states);
     }
 
-    fn derive_state(&self, node: NodeId, faults: &[&Fault]) -> NodeState {
+    fn derive_state(&self, id @ HostId { node, .. }: HostId, faults: &[&Fault]) -> NodeState {
         let peers = self.scenario.nodes().difference(node.into());
         let mut state = NodeState {
             is_malicious: self.is_malicious(node),
             clock_offset_ms: self.scenario.get_clock_offset_ms(node),
-            data_loss_count: self.data_loss_counts.get(&node).copied().unwrap_or(0),
-            has_lost_keys: self.key_losers.contains(node),
+            data_loss_count: self.data_loss_counts.get(&id).copied().unwrap_or(0),
+            has_lost_keys: self.key_losers.contains(&id),
             ..NodeState::default()
         };
         let mut added_delay_ms = 0u64;
@@ -179,8 +175,7 @@ impl Checker<'_> {
             .get_milestone_time(round, Milestone::Result)
             .zip(record.result.as_ref());
         let mut history = History::new(&self.committee, round, manifest);
-        history.timeline = self
-            .timeline
+        history.timeline = self.timelines[&LogId::Control]
             .clone()
             .with_origin(-self.to_history_time(round, Duration::ZERO));
         history.result = result.map(|(time, result)| {
@@ -250,14 +245,21 @@ impl Checker<'_> {
             .unwrap_or(now);
         let mut history = self.create_history(round, manifest, end_time);
         let mut coverage = Coverage::default();
-        let link_models = self.create_link_models(round);
-        history.min_heartbeat_delays_ms = self.list_min_heartbeat_delays_ms(round);
+        let mut link_models = BTreeMap::new();
+        for log in LogId::list_submission_logs(self.scenario.get_shard_count(round)) {
+            link_models.insert(log, self.create_link_models(round, log));
+            for (node, delay_ms) in self.list_min_heartbeat_delays_ms(round, log) {
+                let max_ms = history.min_heartbeat_delays_ms.entry(node).or_default();
+                *max_ms = delay_ms.max(*max_ms);
+            }
+        }
         let clients = clients.iter().enumerate();
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
         {
             for item in &client.items {
                 let send = self.create_send(index, client, item, end_time);
+                let log = record.items[&item.id].log;
                 if item.latency.is_none() {
                     self.check_missing_verdict(&history, client, &send)?;
                 }
@@ -266,15 +268,17 @@ impl Checker<'_> {
                 reason.inspect(|reason| *report.refusal_counts.entry(*reason).or_default() += 1);
                 if client.submission.header().kind == ItemKind::Bid {
                     if !record.model.is_counted(&send.id) {
-                        let (holders, first_sent) =
-                            (self.holders.get(&send.id), self.send_times.get(&send.id));
+                        let (holders, first_sent) = (
+                            self.holders.get(&(log, send.id)),
+                            self.send_times.get(&send.id),
+                        );
                         tracing::debug!(?reason, ?holders, ?first_sent, ?send, "uncounted bid");
                     }
                     if !client.is_pinned {
                         self.check_failover(round, &history, &send)?;
                     }
                     self.add_coverage(&mut coverage, round, &send, &item.verdict);
-                    for (node, model) in &link_models {
+                    for (node, model) in &link_models[&log] {
                         let effects = history.link_effects.entry(send.id).or_default();
                         model.apply_to_send(&send, effects.entry(*node).or_default());
                     }

@@ -9,7 +9,7 @@ use tally_protocol::{NodeId, NodeSet, VerifiedRound};
 use tally_replica::Replica;
 
 use super::{Checker, RoundRecord, require};
-use crate::host::Host;
+use crate::topology::{HostId, Hosts};
 use crate::{MaliciousBehaviour, Promise, Violation};
 
 impl Checker<'_> {
@@ -17,7 +17,7 @@ impl Checker<'_> {
     /// have a key share or can read one from the dealings.
     pub(crate) fn check_stall(
         &self,
-        hosts: &[Host],
+        hosts: &Hosts,
         period: Range<Duration>,
         has_exchange_given_up: bool,
     ) -> Result<(), Violation> {
@@ -27,6 +27,7 @@ impl Checker<'_> {
             .map(|round| self.find_share_holders(round, hosts));
         let mut lines = String::new();
         for status in hosts
+            .as_slice()
             .iter()
             .flat_map(|host| &host.replica)
             .map(Replica::get_status)
@@ -57,7 +58,7 @@ impl Checker<'_> {
 
     /// Checks a stall in which every node is up and the exchange has no remedy. That needs malicious
     /// nodes that withhold both their shares and the statement that they have none.
-    pub(crate) fn check_final_stall(&self, hosts: &[Host]) -> Result<(), Violation> {
+    pub(crate) fn check_final_stall(&self, hosts: &Hosts) -> Result<(), Violation> {
         let holders = self
             .find_undecrypted_round()
             .map(|round| self.find_share_holders(round, hosts));
@@ -86,15 +87,16 @@ impl Checker<'_> {
             .filter(|_| model.is_closed && !model.is_cancelled && result.is_none())
     }
 
-    fn find_share_holders(&self, round: &VerifiedRound, hosts: &[Host]) -> NodeSet {
+    fn find_share_holders(&self, round: &VerifiedRound, hosts: &Hosts) -> NodeSet {
         let transport_keys = &round.certified().keys.statement.transport_keys;
         let mut behaviours = self.scenario.malicious.iter();
         let is_cheated =
             behaviours.any(|(_, behaviour)| *behaviour == MaliciousBehaviour::BadDealing);
         let is_holder = |node: &NodeId| {
+            let id = HostId::coordinator(*node);
             let is_recipient = transport_keys[usize::from(node.0) - 1].is_some();
-            let can_read_dealings = is_recipient && !is_cheated && !self.key_losers.contains(*node);
-            hosts[usize::from(node.0) - 1]
+            let can_read_dealings = is_recipient && !is_cheated && !self.key_losers.contains(&id);
+            hosts[id]
                 .replica
                 .as_ref()
                 .is_some_and(|replica| can_read_dealings || replica.get_status().has_key_share)

@@ -1,14 +1,13 @@
 //! Checks what nodes write and send, and derives the milestones from it.
 
 use std::collections::BTreeSet;
-use std::collections::btree_map::Entry;
+
 use std::time::Duration;
 
+use tally_history::LogId;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, Checkpoint, ItemKind, NodeSet, RecordBody, RoundId};
-use tally_replica::{
-    ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write, read_omissions,
-};
+use tally_replica::{ArchivePlan, Block, Commit, Envelope, Message, Write, read_omissions};
 
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_simulated_time};
@@ -17,7 +16,7 @@ use crate::{Milestone, Promise, Violation};
 impl Checker<'_> {
     /// Checks what the replica of `node` serves after a poll.
     pub(crate) fn observe_replica(&mut self, observed: ObservedNode) -> Result<(), Violation> {
-        let ObservedNode { node, host, now } = observed;
+        let (ObservedNode { id, host, now }, node) = (observed, observed.id.node);
         let Some(replica) = host.replica.as_ref().filter(|_| !host.is_malicious) else {
             return Ok(());
         };
@@ -30,7 +29,11 @@ impl Checker<'_> {
             if can_be_held && replica.get_status().hold.is_some() {
                 record.hold_times.entry(time).or_insert(now);
             }
-            let known = record.known_close_times.entry(node).or_insert((time, now));
+            let known = record
+                .get_log_mut(id.log)
+                .known_close_times
+                .entry(node)
+                .or_insert((time, now));
             if time > known.0 {
                 *known = (time, now);
             }
@@ -48,12 +51,14 @@ impl Checker<'_> {
             require!(
                 Promise::Agreement,
                 known.digest() == round.digest(),
-                "node {node} serves other keys"
+                "node {id} serves other keys"
             );
             require!(
                 Promise::P7,
-                self.rounds[round_index].plan_writers.contains(node),
-                "node {node} serves the round without storing it for a restart"
+                self.rounds[round_index].logs[&id.log]
+                    .plan_writers
+                    .contains(node),
+                "node {id} serves the round without storing it for a restart"
             );
             self.set_milestone(round_index, Milestone::Open, now);
             let close_time = to_simulated_time(round.manifest().close_time);
@@ -65,13 +70,13 @@ impl Checker<'_> {
                 .get_or_insert_with(|| result.clone());
             let is_equal = known.certificate.statement == result.certificate.statement
                 && known.lanes == result.lanes;
-            require!(Promise::P5, is_equal, "node {node} serves a second result");
+            require!(Promise::P5, is_equal, "node {id} serves a second result");
             let is_first = self.rounds[round_index].result_servers.insert(node);
             let read_result = || host.disk.current_files().read_archive_plan()?.result;
             require!(
                 Promise::P7,
                 !is_first || read_result().is_some(),
-                "node {node} serves the result without storing it for a restart"
+                "node {id} serves the result without storing it for a restart"
             );
             self.check_erasure(observed, round_id)?;
             self.set_milestone(round_index, Milestone::Result, now);
@@ -87,9 +92,18 @@ impl Checker<'_> {
         round: RoundId,
         write: &Write,
     ) -> Result<(), Violation> {
-        let node = observed.node;
+        let (id, node) = (observed.id, observed.id.node);
         match write {
             Write::Batch(batch) => {
+                require!(
+                    Promise::P6,
+                    batch.record().is_some()
+                        || observed.host.is_malicious
+                        || id.log != LogId::Control
+                        || self.scenario.get_shard_count(round).get() == 1,
+                    "coordinator {id} stores submissions"
+                );
+
                 // A record's first write comes in the poll in which its signer first sends it.
                 if self.batches.insert(batch.id(), batch.clone()).is_none()
                     && !observed.host.is_malicious
@@ -106,7 +120,10 @@ impl Checker<'_> {
                 if decode_versioned(&encoded.to_bytes())
                     .is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
             {
-                self.get_round_mut(round).plan_writers.insert(node);
+                self.get_round_mut(round)
+                    .get_log_mut(id.log)
+                    .plan_writers
+                    .insert(node);
             }
             Write::Omissions(bytes) if !observed.host.is_malicious => {
                 let ids = read_omissions(std::slice::from_ref(bytes));
@@ -115,13 +132,16 @@ impl Checker<'_> {
             Write::Commit(bytes) => {
                 let commit: Commit =
                     decode_versioned(bytes).expect("a commit record is an encoded Commit");
-                let is_certified = commit.certificate.verify(&self.committee).is_ok()
+                let is_certified = commit
+                    .certificate
+                    .verify(self.get_committee(round, id.log))
+                    .is_ok()
                     && commit.certificate.statement.block
                         == commit.blocks.last().map(Block::get_id);
                 require!(
                     Promise::Agreement,
                     is_certified,
-                    "node {node} commits without a certificate"
+                    "node {id} commits without a certificate"
                 );
                 self.check_own_precommit(observed, &commit.certificate)?;
                 for block in commit.blocks {
@@ -133,92 +153,18 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn observe_block(
-        &mut self,
-        ObservedNode { node, now, .. }: ObservedNode,
-        round: RoundId,
-        block: Block,
-    ) -> Result<(), Violation> {
-        let (round_index, height) = (get_round_index(round), block.height);
-        let record = &mut self.rounds[round_index];
-        if let Some(known) = record.model.blocks.get(height as usize - 1) {
-            require!(
-                Promise::Agreement,
-                *known == block,
-                "node {node} commits {block:?}, another node {known:?}"
-            );
-            return Ok(());
-        }
-        tracing::debug!(?now, %node, ?block, "commit");
-        let (next_height, close_time) = (
-            record.model.blocks.len() as u64 + 1,
-            record.model.close_time,
-        );
-        require!(
-            Promise::Agreement,
-            height == next_height,
-            "node {node} commits height {height} before {next_height}"
-        );
-        // A block's submissions are executed before its records.
-        let (records, submissions): (Vec<&BatchId>, _) =
-            block.batches.iter().partition(|id| id.kind.is_none());
-        if !record.model.is_closed {
-            record.model.last_open_height = height;
-        }
-        for id in submissions.into_iter().chain(records) {
-            let Entry::Vacant(entry) = record.model.heights.entry(*id) else {
-                continue;
-            };
-            entry.insert(height);
-            let batch = self.batches.get(id);
-            let is_ignored =
-                id.kind.is_some() && (record.model.is_closed || record.model.is_cancelled);
-            require!(
-                Promise::P1,
-                batch.is_some() || is_ignored,
-                "height {height} orders {id:?}, which no node has stored"
-            );
-            batch.inspect(|batch| {
-                record
-                    .model
-                    .execute_batch(&self.committee, &record.items, batch)
-            });
-        }
-        record.model.blocks.push(block);
-        if record.model.holders.len() >= self.committee.threshold() {
-            record.holder_quorum_time.get_or_insert(now);
-        }
-        if record.model.is_closed {
-            record.closed_set_time.get_or_insert(now);
-        }
-        self.commit_times.push(now);
-        if let Some(extended_time) = record
-            .model
-            .close_time
-            .filter(|time| close_time.is_some_and(|earlier| earlier < *time))
-        {
-            record.extension_time = Some(now);
-            self.set_milestone(
-                round_index,
-                Milestone::ExtendedClose,
-                to_simulated_time(extended_time),
-            );
-        }
-        Ok(())
-    }
-
     /// Checks a message that the honest `node` sends.
     pub(crate) fn observe_message(
         &mut self,
         observed: ObservedNode,
         envelope: &Envelope,
     ) -> Result<(), Violation> {
-        let ObservedNode { node, host, .. } = observed;
+        let (ObservedNode { id, host, .. }, node) = (observed, observed.id.node);
         let (round, files) = (envelope.round, host.disk.current_files());
         match &envelope.message {
             Message::Acknowledge(signed) if signed.signer == node => {
                 // A peer can return what a node signed before it lost data, and the node relays that.
-                let returned = self.returned_acknowledgements.get(&node);
+                let returned = self.returned_acknowledgements.get(&id);
                 if returned.is_some_and(|signatures| signatures.contains(&signed.signature)) {
                     return Ok(());
                 }
@@ -230,32 +176,30 @@ impl Checker<'_> {
                 require!(
                     Promise::P1,
                     missing.is_none(),
-                    "node {node} acknowledges {missing:?} before its sync"
+                    "node {id} acknowledges {missing:?} before its sync"
                 );
             }
             Message::OutcomeSignatures(signatures) => {
-                let model = &self.get_round(round).model;
+                let log = &self.get_round(round).logs[&id.log];
                 for (height, _) in signatures {
                     require!(
                         Promise::P1,
                         files.has_commit(*height),
-                        "node {node} signs the outcomes of height {height} before its sync"
+                        "node {id} signs the outcomes of height {height} before its sync"
                     );
-                    let kind = if *height <= model.last_open_height {
+                    let kind = if *height <= log.last_open_height {
                         ItemKind::Bid
                     } else {
                         ItemKind::Claim
                     };
-                    let mut batches = model.blocks[*height as usize - 1].batches.iter();
+                    let mut batches = log.blocks[*height as usize - 1].batches.iter();
                     let missing = batches.find(|id| {
-                        id.kind == Some(kind)
-                            && model.heights[id] == *height
-                            && !files.has_batch(id)
+                        id.kind == Some(kind) && log.heights[id] == *height && !files.has_batch(id)
                     });
                     require!(
                         Promise::P1,
                         missing.is_none(),
-                        "node {node} signs the outcomes of {missing:?} before its sync"
+                        "node {id} signs the outcomes of {missing:?} before its sync"
                     );
                 }
             }
@@ -282,7 +226,7 @@ impl Checker<'_> {
     /// Checks that a new record does not leave before the sync of what it attests.
     fn check_record_is_backed(
         &self,
-        ObservedNode { node, host, .. }: ObservedNode,
+        ObservedNode { id, host, .. }: ObservedNode,
         round: RoundId,
         body: &RecordBody,
     ) -> Result<(), Violation> {
@@ -315,7 +259,7 @@ impl Checker<'_> {
                 )
             }
             (RecordBody::CheckShares { plaintexts, .. }, _) => {
-                let own_sets = list_records().filter(|record| record.signer == node);
+                let own_sets = list_records().filter(|record| record.signer == id.node);
                 let chunks = own_sets.filter_map(|record| match record.statement.body {
                     RecordBody::Shares { chunk, .. } => Some(chunk),
                     _ => None,
@@ -345,7 +289,7 @@ impl Checker<'_> {
         require!(
             promise,
             is_synced,
-            "node {node} publishes a record before it has synced {subject}"
+            "node {id} publishes a record before it has synced {subject}"
         );
         Ok(())
     }
@@ -356,10 +300,12 @@ impl Checker<'_> {
         round: RoundId,
         body: &RecordBody,
     ) -> Result<(), Violation> {
-        let (ObservedNode { node, now, .. }, round_index) = (observed, get_round_index(round));
+        let (ObservedNode { id, now, .. }, round_index) = (observed, get_round_index(round));
         match body {
             RecordBody::Dealing(_) => self.set_milestone(round_index, Milestone::Dealing, now),
             RecordBody::Confirm(_) => self.set_milestone(round_index, Milestone::Confirmation, now),
+            // The milestones follow the control log.
+            RecordBody::DatedSeal { .. } if id.log != LogId::Control => {}
             RecordBody::DatedSeal {
                 kind: ItemKind::Bid,
                 ..
@@ -379,15 +325,15 @@ impl Checker<'_> {
                 require!(
                     Promise::P3,
                     record.model.is_closed,
-                    "node {node} sends shares before the log is closed"
+                    "node {id} sends shares before the log is closed"
                 );
                 require!(
                     Promise::P3,
                     record.model.holders.len() >= self.committee.threshold(),
-                    "node {node} sends shares while only {:?} have stated that they hold one",
+                    "node {id} sends shares while only {:?} have stated that they hold one",
                     record.model.holders
                 );
-                record.shares.insert((node, *chunk, shares.clone()));
+                record.shares.insert((id.node, *chunk, shares.clone()));
                 self.set_milestone(round_index, Milestone::Shares, now);
             }
             _ => {}
@@ -398,7 +344,7 @@ impl Checker<'_> {
     /// Apart from the hash of the closed set, the secrets must now be too short to hold a scalar.
     fn check_erasure(
         &self,
-        ObservedNode { node, host, .. }: ObservedNode,
+        ObservedNode { id, host, .. }: ObservedNode,
         round: RoundId,
     ) -> Result<(), Violation> {
         let secrets = host.disk.get_latest_secrets();
@@ -410,14 +356,14 @@ impl Checker<'_> {
         require!(
             Promise::P3,
             length < 32,
-            "node {node} keeps {length} bytes of secrets after the result or cancellation"
+            "node {id} keeps {length} bytes of secrets after the result or cancellation"
         );
         Ok(())
     }
 
     pub(crate) fn observe_end_of_round(
         &mut self,
-        ObservedNode { node, host, now }: ObservedNode,
+        ObservedNode { id, host, now }: ObservedNode,
         certificate: &Certificate<Checkpoint>,
     ) -> Result<(), Violation> {
         let replica = host.replica.as_ref().expect("a replica ends its round");
@@ -426,7 +372,7 @@ impl Checker<'_> {
         require!(
             Promise::Agreement,
             is_valid,
-            "node {node} ends its round with {certificate:?}"
+            "node {id} ends its round with {certificate:?}"
         );
         let known = self
             .get_round_mut(round)
@@ -444,13 +390,13 @@ impl Checker<'_> {
             require!(
                 Promise::Agreement,
                 !has_halted,
-                "node {node} has recorded outcomes that differ from its verdicts"
+                "node {id} has recorded outcomes that differ from its verdicts"
             );
             for accused in status.faulty_nodes {
                 require!(
                     Promise::P5,
                     self.is_malicious(accused),
-                    "node {node} accuses the honest node {accused}"
+                    "node {id} accuses the honest node {accused}"
                 );
                 self.accused_nodes.insert(accused);
             }

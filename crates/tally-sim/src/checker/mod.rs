@@ -3,6 +3,8 @@
 //! | Module | Checks |
 //! |---|---|
 //! | [`model`] | Nothing: it executes the log independently, and gives the expected verdicts. |
+//! | [`shard_model`] | The same for a shard's own log, and the close across the logs. |
+//! | [`logs`] | Each committed block, as it happens. |
 //! | [`messages`] | Each write and message of an honest node, as it happens. |
 //! | [`votes`] | Each vote and proposal of an honest node, as it happens. |
 //! | [`answers`] | Each answer to a client, as it happens. |
@@ -21,9 +23,11 @@ mod failover;
 mod history;
 mod links;
 mod liveness;
+mod logs;
 mod messages;
 mod model;
 mod public_archive;
+mod shard_model;
 mod votes;
 
 use std::cell::OnceCell;
@@ -32,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_client::PreparedBid;
-use tally_history::Timeline;
+use tally_history::{LogId, Timeline};
 use tally_protocol::{
     Certificate, Checkpoint, Committee, Digest, ItemId, ItemKind, NodeId, NodeSet, PublishedResult,
     Reason, RoundId, Signature, Timestamp, VerifiedRound,
@@ -41,11 +45,12 @@ use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
 use self::answers::{Arrival, OpenRequest};
 pub(crate) use self::conclusion::select_chunk;
-use self::model::LogModel;
-use self::votes::SignedBlocks;
+use self::logs::LogRecord;
+use self::model::RoundModel;
 use crate::disk::Disk;
 use crate::fixture::{get_round_id, get_round_index};
 use crate::host::Host;
+use crate::topology::{HostId, Hosts, MachineId};
 use crate::{Milestone, Scenario};
 
 /// Returns a [`Violation`](crate::Violation) of the promise unless the condition holds.
@@ -62,6 +67,8 @@ pub(crate) use require;
 pub(crate) struct ItemFacts {
     pub(crate) kind: ItemKind,
     pub(crate) carrier_index: u32,
+    /// The log of the carrier's shard.
+    pub(crate) log: LogId,
     pub(crate) content: PreparedBid,
     /// Why the item must be refused wherever it is in the log.
     pub(crate) defect: Option<Reason>,
@@ -74,9 +81,10 @@ pub(crate) struct RoundRecord {
     pub(crate) round: Option<Arc<VerifiedRound>>,
     pub(crate) result: Option<Arc<PublishedResult>>,
     pub(crate) checkpoint: Option<Certificate<Checkpoint>>,
-    pub(crate) model: LogModel,
+    pub(crate) model: RoundModel,
+    pub(crate) logs: BTreeMap<LogId, LogRecord>,
     pub(crate) items: BTreeMap<ItemId, ItemFacts>,
-    signed_blocks: SignedBlocks,
+
     /// The decryption shares that honest nodes sent, by node and chunk.
     shares: BTreeSet<(NodeId, u32, Vec<u8>)>,
     /// The items with a certified acceptance.
@@ -87,23 +95,23 @@ pub(crate) struct RoundRecord {
     omitted_items: BTreeSet<ItemId>,
     /// The arrivals of submissions, by the client's index and the request.
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
-    /// The nodes that have the certified round on their disks, or are writing it.
-    plan_writers: NodeSet,
     /// See [`Report::max_erasure_delay`](crate::Report::max_erasure_delay).
     max_erasure_delay: Duration,
     /// The nodes that have served the result.
     result_servers: NodeSet,
-    /// The latest close that each honest node has learned of since it last lost data, and when it did.
-    known_close_times: BTreeMap<NodeId, (Timestamp, Duration)>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
     closed_set_digest: OnceCell<Digest>,
     /// The reason for which each node has refused an item since its replica started.
-    refusals: BTreeMap<(NodeId, u64, ItemId), Reason>,
+    refusals: BTreeMap<(HostId, u64, ItemId), Reason>,
     /// When the log first had a quorum of `HoldsShare` records.
     holder_quorum_time: Option<Duration>,
     /// When an honest node first showed an outage hold, for each close.
     hold_times: BTreeMap<Timestamp, Duration>,
+    /// When the control log first had an outage, for each close.
+    logged_hold_times: BTreeMap<Timestamp, Duration>,
+    /// The number of times that a shard had sealed a close that the control log then extended.
+    reopened_shard_count: u64,
     /// When a node first committed an extension.
     extension_time: Option<Duration>,
     /// When an honest node first sealed the claims.
@@ -111,25 +119,39 @@ pub(crate) struct RoundRecord {
 }
 
 impl RoundRecord {
+    fn new(scenario: &Scenario) -> Self {
+        let logs = scenario.list_logs().into_iter();
+        Self {
+            logs: logs.map(|log| (log, LogRecord::default())).collect(),
+            ..Self::default()
+        }
+    }
+
+    fn get_log_mut(&mut self, log: LogId) -> &mut LogRecord {
+        self.logs
+            .get_mut(&log)
+            .expect("the log is one of the scenario")
+    }
+
     fn iterate_arrivals(&self, client_index: usize) -> impl Iterator<Item = &Arrival> {
         let keys = (client_index, RequestId(0))..=(client_index, RequestId(u64::MAX));
         self.arrivals.range(keys).map(|(_, arrival)| arrival)
     }
 }
 
-/// A node at the moment at which it does something.
+/// A host at the moment at which it does something.
 #[derive(Clone, Copy)]
 pub(crate) struct ObservedNode<'a> {
-    node: NodeId,
+    id: HostId,
     host: &'a Host,
     now: Duration,
 }
 
 impl<'a> ObservedNode<'a> {
-    pub(crate) fn new(hosts: &'a [Host], node: NodeId, now: Duration) -> Self {
+    pub(crate) fn new(hosts: &'a Hosts, id: HostId, now: Duration) -> Self {
         Self {
-            node,
-            host: &hosts[usize::from(node.0) - 1],
+            id,
+            host: &hosts[id],
             now,
         }
     }
@@ -143,23 +165,23 @@ pub(crate) struct Checker<'a> {
     rounds: Vec<RoundRecord>,
     batches: BTreeMap<BatchId, Arc<Batch>>,
     /// The nodes on whose disks each item has been durable.
-    holders: BTreeMap<ItemId, NodeSet>,
+    holders: BTreeMap<(LogId, ItemId), NodeSet>,
     /// When each item had been durable on the disks of a quorum.
-    replication_times: BTreeMap<ItemId, Duration>,
+    replication_times: BTreeMap<(LogId, ItemId), Duration>,
     /// The acknowledgements that peers have relayed to their signers since those last crashed.
-    returned_acknowledgements: BTreeMap<NodeId, HashSet<Signature>>,
-    /// When uploads delayed the messages on each node's limited link, and by how much.
-    upload_queues: BTreeMap<NodeId, Vec<(Duration, Duration)>>,
-    /// The longest queue of each node's link in each second.
-    peak_queues: BTreeMap<(NodeId, u64), Duration>,
+    returned_acknowledgements: BTreeMap<HostId, HashSet<Signature>>,
+    /// When uploads delayed the messages on each machine's limited link, and by how much.
+    upload_queues: BTreeMap<MachineId, Vec<(Duration, Duration)>>,
+    /// The longest queue of each machine's link in each second.
+    peak_queues: BTreeMap<(MachineId, u64), Duration>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
-    /// The faults, in milliseconds of simulated time.
-    timeline: Timeline,
-    data_loss_counts: BTreeMap<NodeId, u32>,
-    /// The nodes whose key directory was ever damaged.
-    pub(crate) key_losers: NodeSet,
+    /// The faults of each log, in milliseconds of simulated time.
+    timelines: BTreeMap<LogId, Timeline>,
+    data_loss_counts: BTreeMap<HostId, u32>,
+    /// The hosts whose key directory was ever damaged.
+    pub(crate) key_losers: BTreeSet<HostId>,
     milestones: BTreeMap<(usize, Milestone), Duration>,
     /// The milestones that the simulation has not taken yet, with their round indices.
     pub(crate) new_milestones: Vec<(usize, Milestone, Duration)>,
@@ -175,7 +197,7 @@ impl<'a> Checker<'a> {
             scenario,
             committee,
             rounds: (0..=scenario.rounds.len())
-                .map(|_| RoundRecord::default())
+                .map(|_| RoundRecord::new(scenario))
                 .collect(),
             batches: BTreeMap::new(),
             holders: BTreeMap::new(),
@@ -185,9 +207,9 @@ impl<'a> Checker<'a> {
             peak_queues: BTreeMap::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
-            timeline: Timeline::default(),
+            timelines: BTreeMap::new(),
             data_loss_counts: BTreeMap::new(),
-            key_losers: NodeSet::default(),
+            key_losers: BTreeSet::new(),
             milestones: BTreeMap::new(),
             new_milestones: Vec::new(),
             last_api_stall_time: None,
@@ -195,12 +217,19 @@ impl<'a> Checker<'a> {
             repair_request_count: 0,
             accused_nodes: NodeSet::default(),
         };
-        checker.observe_faults(i64::MIN, &[]);
+        for log in scenario.list_logs() {
+            checker.observe_faults(log, i64::MIN, &[]);
+        }
         checker
     }
 
     fn is_malicious(&self, node: NodeId) -> bool {
         !self.scenario.get_honest_nodes().contains(node)
+    }
+
+    /// Returns the committee under which the hosts of `log` sign in `round`.
+    pub(crate) fn get_committee(&self, _round: RoundId, _log: LogId) -> &Committee {
+        &self.committee
     }
 
     /// Fixes the time of a milestone, unless it has one.
@@ -229,34 +258,40 @@ impl<'a> Checker<'a> {
         }
     }
 
-    pub(crate) fn observe_arrival(&mut self, node: NodeId, envelope: &Envelope) {
+    pub(crate) fn observe_arrival(&mut self, id: HostId, envelope: &Envelope) {
         if let Message::Acknowledge(signed) = &envelope.message
-            && signed.signer == node
+            && signed.signer == id.node
         {
-            let signatures = self.returned_acknowledgements.entry(node).or_default();
+            let signatures = self.returned_acknowledgements.entry(id).or_default();
             signatures.insert(signed.signature);
         }
     }
 
-    /// Forgets what `node` had only in memory. `disk` is what the crash has left.
-    pub(crate) fn observe_crash(&mut self, node: NodeId, disk: &Disk) {
-        self.returned_acknowledgements.remove(&node);
+    /// Forgets what `id` had only in memory. `disk` is what the crash has left.
+    pub(crate) fn observe_crash(&mut self, id: HostId, disk: &Disk) {
+        self.returned_acknowledgements.remove(&id);
         for (index, record) in self.rounds.iter_mut().enumerate() {
             let files = disk.get_files(get_round_id(index));
             let plan = files.and_then(|files| files.read_archive_plan());
-            record.plan_writers.remove(node);
+            let plan_writers = &mut record.get_log_mut(id.log).plan_writers;
+            plan_writers.remove(id.node);
             if plan.is_some_and(|plan| plan.round.is_some()) {
-                record.plan_writers.insert(node);
+                plan_writers.insert(id.node);
             }
         }
     }
 
-    pub(crate) fn observe_durable_batches(&mut self, node: NodeId, disk: &mut Disk, now: Duration) {
+    pub(crate) fn observe_durable_batches(
+        &mut self,
+        HostId { log, node }: HostId,
+        disk: &mut Disk,
+        now: Duration,
+    ) {
         for batch in disk.newly_durable.drain(..) {
             for (id, _) in batch.items() {
-                let holders = self.holders.entry(id).or_default();
+                let holders = self.holders.entry((log, id)).or_default();
                 if holders.insert(node) && holders.len() == self.committee.threshold() {
-                    self.replication_times.insert(id, now);
+                    self.replication_times.insert((log, id), now);
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! A reference execution of a round's log, up to the close or cancellation.
+//! A reference execution of a round's control log and bids, up to the close or cancellation.
 //!
 //! It shares no code with the replica's ledger. It verifies no proof: the carriers say which of
 //! their bids are valid, and no other bid is.
@@ -8,19 +8,17 @@ use std::sync::Arc;
 
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, is_valid_transport_key};
+use tally_history::LogId;
 use tally_protocol::{
     Committee, Digest, ItemId, ItemKind, LaneIndex, Manifest, Motion, NodeId, NodeSet, Reason,
     Record, RecordBody, RoundId, Signed, Submission, Timestamp, get_dkg_parameters,
 };
-use tally_replica::{Batch, BatchId, Block};
+use tally_replica::Batch;
 
 use super::ItemFacts;
 
 #[derive(Default)]
-pub(crate) struct LogModel {
-    pub(crate) blocks: Vec<Block>,
-    /// The height at which each batch is first ordered.
-    pub(crate) heights: BTreeMap<BatchId, u64>,
+pub(crate) struct RoundModel {
     motions: BTreeMap<Digest, Motion>,
     approvals: BTreeMap<Digest, NodeSet>,
     adopted: BTreeSet<Digest>,
@@ -32,13 +30,11 @@ pub(crate) struct LogModel {
     /// The nodes that voted for a hold of this close, and those at which it has expired.
     hold_voters: NodeSet,
     expiry_signers: NodeSet,
-    is_held: bool,
-    is_released: bool,
+    pub(super) is_held: bool,
+    pub(super) is_released: bool,
     /// Whether a release, and not its expiry, has ended the hold. No extension follows that.
-    has_adopted_release: bool,
+    pub(super) has_adopted_release: bool,
     pub(crate) is_closed: bool,
-    /// The height of the last block whose bids count.
-    pub(crate) last_open_height: u64,
     pub(crate) is_cancelled: bool,
     /// Whether a late void cancelled it.
     pub(crate) is_voided_late: bool,
@@ -52,7 +48,7 @@ pub(crate) struct LogModel {
     transport_keys: Vec<((u32, NodeId), u32, PointBytes)>,
     /// Every dealing in the log.
     pub(crate) dealings: Vec<(NodeId, Vec<u8>)>,
-    /// The accepted bids, in log order.
+    /// The accepted bids. Each shard's are in the order of its log.
     pub(crate) counted_bids: Vec<(LaneIndex, ItemId)>,
     /// The verdict on each known bid that is ordered before the close.
     pub(crate) verdicts: BTreeMap<ItemId, Option<Reason>>,
@@ -60,29 +56,19 @@ pub(crate) struct LogModel {
     pub(crate) filled_slots: BTreeSet<(u32, LaneIndex)>,
 }
 
-impl LogModel {
+impl RoundModel {
     pub(crate) fn is_counted(&self, id: &ItemId) -> bool {
         self.verdicts.get(id) == Some(&None)
     }
 
-    pub(super) fn execute_batch(
+    /// Executes a batch that `log` has ordered while its set is open.
+    pub(super) fn execute_bids(
         &mut self,
         committee: &Committee,
+        log: LogId,
         items: &BTreeMap<ItemId, ItemFacts>,
         batch: &Batch,
     ) {
-        if self.is_cancelled {
-            return;
-        }
-        if self.is_closed {
-            return batch
-                .record()
-                .into_iter()
-                .for_each(|record| self.execute_voiding(committee, record));
-        }
-        if let Some(record) = batch.record() {
-            self.execute_record(committee, record);
-        }
         let is_signed = |submission: &&Submission| {
             submission
                 .header()
@@ -94,7 +80,10 @@ impl LogModel {
             .filter(is_signed)
             .flat_map(Submission::items)
         {
-            let Some(facts) = items.get(&id).filter(|facts| facts.kind == ItemKind::Bid) else {
+            let Some(facts) = items
+                .get(&id)
+                .filter(|facts| (facts.kind, facts.log) == (ItemKind::Bid, log))
+            else {
                 continue;
             };
             if facts.defect == Some(Reason::UnknownCarrier) || self.verdicts.contains_key(&id) {
@@ -112,7 +101,15 @@ impl LogModel {
         }
     }
 
-    fn execute_record(&mut self, committee: &Committee, record: &Signed<Record>) {
+    pub(super) fn execute_record(&mut self, committee: &Committee, record: &Signed<Record>) {
+        match (self.is_cancelled, self.is_closed) {
+            (true, _) => {}
+            (false, true) => self.execute_voiding(committee, record),
+            (false, false) => self.apply_record(committee, record),
+        }
+    }
+
+    fn apply_record(&mut self, committee: &Committee, record: &Signed<Record>) {
         let node = record.signer;
         let (attempt, body) = record.statement.body.split_attempt();
         match body {
@@ -164,9 +161,7 @@ impl LogModel {
         match &record.statement.body {
             RecordBody::NoKeyShare => _ = self.shareless.insert(record.signer),
             RecordBody::Decrypted => _ = self.decrypters.insert(record.signer),
-            RecordBody::Propose(_) | RecordBody::HoldsShare => {
-                self.execute_record(committee, record)
-            }
+            RecordBody::Propose(_) | RecordBody::HoldsShare => self.apply_record(committee, record),
             RecordBody::Approve(digest) => {
                 let may_be_decrypted = self.holders.len() >= committee.threshold();
                 match (self.motions.get(digest), may_be_decrypted) {

@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use tally_history::LogId;
 use tally_protocol::{Certificate, Digest, NodeId, NodeSet, RoundId, Signature};
 use tally_replica::{ConsensusMessage, Vote, VoteKind};
 
 use super::{Checker, ObservedNode, require};
 use crate::host::Host;
+use crate::topology::HostId;
 use crate::{Promise, Violation};
 
 /// A height, a view, and a kind of vote or `None` for the proposal.
@@ -50,7 +52,7 @@ impl Checker<'_> {
     /// Checks that a node commits under its own precommit only once that is synced, or was sent.
     pub(super) fn check_own_precommit(
         &self,
-        ObservedNode { node, host, .. }: ObservedNode,
+        ObservedNode { id, host, .. }: ObservedNode,
         certificate: &Certificate<Vote>,
     ) -> Result<(), Violation> {
         let Vote {
@@ -60,9 +62,8 @@ impl Checker<'_> {
             kind,
             ..
         } = certificate.statement;
-        let step = (height, view, Some(kind));
-        let was_sent = self
-            .get_round(round)
+        let (step, node) = ((height, view, Some(kind)), id.node);
+        let was_sent = self.get_round(round).logs[&id.log]
             .signed_blocks
             .0
             .contains_key(&(step, node));
@@ -73,7 +74,7 @@ impl Checker<'_> {
                 || host.is_malicious
                 || signatures
                     .all(|(signer, signature)| *signer != node || is_durable(host, signature)),
-            "node {node} commits height {height} before the sync of its precommit"
+            "node {id} commits height {height} before the sync of its precommit"
         );
         Ok(())
     }
@@ -84,7 +85,7 @@ impl Checker<'_> {
         round: RoundId,
         message: &ConsensusMessage,
     ) -> Result<(), Violation> {
-        let node = observed.node;
+        let node = observed.id.node;
         match message {
             ConsensusMessage::Vote(signed) if signed.signer == node => {
                 let vote = signed.statement;
@@ -109,16 +110,17 @@ impl Checker<'_> {
 
     fn observe_signed_block(
         &mut self,
-        ObservedNode { node, host, .. }: ObservedNode,
+        ObservedNode { id, host, .. }: ObservedNode,
         round: RoundId,
         step: Step,
         block: Digest,
         signature: &Signature,
     ) -> Result<(), Violation> {
-        let (height, view, kind) = step;
+        let ((height, view, kind), node) = (step, id.node);
         let description = format_args!("step {kind:?} of height {height}, view {view}");
         match self
             .get_round_mut(round)
+            .get_log_mut(id.log)
             .signed_blocks
             .0
             .entry((step, node))
@@ -128,7 +130,7 @@ impl Checker<'_> {
                 require!(
                     Promise::Agreement,
                     *entry.get() == block,
-                    "node {node} signs two blocks in {description}"
+                    "node {id} signs two blocks in {description}"
                 );
                 return Ok(());
             }
@@ -137,17 +139,17 @@ impl Checker<'_> {
         require!(
             Promise::Agreement,
             is_durable(host, signature) || files.has_commit(height),
-            "node {node} sends its signature in {description} before its sync"
+            "node {id} sends its signature in {description} before its sync"
         );
         if kind == Some(VoteKind::Precommit) {
             // The node's own prevote can leave just after the precommit; `check_locks` requires it.
-            let signed_blocks = &self.get_round(round).signed_blocks;
+            let signed_blocks = &self.get_round(round).logs[&id.log].signed_blocks;
             let prevoters = signed_blocks.find_prevoters(height, view, block);
             require!(
                 Promise::Agreement,
                 prevoters.union(node.into()).len() + self.scenario.malicious.len()
                     >= self.committee.threshold(),
-                "node {node} precommits in {description} after the prevotes of only {prevoters:?}"
+                "node {id} precommits in {description} after the prevotes of only {prevoters:?}"
             );
         }
         Ok(())
@@ -155,8 +157,8 @@ impl Checker<'_> {
 
     /// A precommit needs a quorum of prevotes, and so does a prevote against the node's lock. This
     /// runs last, because a node's precommit can leave just before the prevote that it counts.
-    pub(super) fn check_locks(&self, round: RoundId) -> Result<(), Violation> {
-        let signed_blocks = &self.get_round(round).signed_blocks;
+    pub(super) fn check_locks(&self, round: RoundId, log: LogId) -> Result<(), Violation> {
+        let signed_blocks = &self.get_round(round).logs[&log].signed_blocks;
         for (&((height, view, kind), node), &block) in &signed_blocks.0 {
             // The malicious nodes may have prevoted for anything.
             let has_quorum = |view| {
@@ -169,14 +171,14 @@ impl Checker<'_> {
                 (Some(VoteKind::Prevote), Some((lock_view, locked_block))) => {
                     locked_block == block
                         || (lock_view..view).any(has_quorum)
-                        || self.key_losers.contains(node)
+                        || self.key_losers.contains(&HostId::new(log, node))
                 }
                 _ => true,
             };
             require!(
                 Promise::Agreement,
                 is_justified,
-                "no quorum justifies the {kind:?} of node {node} at height {height}, view {view}"
+                "no quorum justifies the {kind:?} of node {node} at height {height}, view {view} of {log}"
             );
         }
         Ok(())

@@ -91,9 +91,12 @@ struct Generator {
 
 impl Generator {
     fn schedule_fault(&mut self, start: Trigger, end: FaultEnd, fault: Fault) {
-        self.scenario
-            .faults
-            .push(ScheduledFault { start, end, fault });
+        self.scenario.faults.push(ScheduledFault {
+            start,
+            end,
+            fault,
+            machine: None,
+        });
     }
 
     fn choose_time(
@@ -332,11 +335,8 @@ impl Generator {
             self.choose(&[200, 1_500, 3_000]),
         );
         for fault in [links, workers] {
-            self.scenario.faults.push(ScheduledFault {
-                start: Milestone::Open.offset_by(0),
-                end: FaultEnd::At(Milestone::Shares.offset_by(0)),
-                fault,
-            });
+            let end = FaultEnd::At(Milestone::Shares.offset_by(0));
+            self.schedule_fault(Milestone::Open.offset_by(0), end, fault);
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tally_crypto::threshold::{DkgParameters, TransportSecret};
+use tally_history::LogId;
 use tally_protocol::{
     Committee, Item, ItemKind, LaneIndex, NodeId, NodeSet, Record, RecordBody, RoundId, Signed,
     Statement, Submission, Timestamp,
@@ -21,6 +22,7 @@ use crate::fixture::{get_carrier_key, get_node_key};
 
 pub(crate) struct Context<'a> {
     pub(super) node: NodeId,
+    pub(super) log: LogId,
     pub(super) round: RoundId,
     pub(super) wall_time: Timestamp,
     pub(super) committee: &'a Committee,

@@ -38,7 +38,7 @@ impl Behaviour for LateBidInjection {
     }
 
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        let heights = &context.record.model.heights;
+        let heights = &context.record.logs[&context.log].heights;
         let unordered = self
             .injected_batches
             .iter()

@@ -41,6 +41,7 @@ use tally_replica::{Envelope, Message, Request};
 use self::context::Context;
 use crate::Violation;
 use crate::simulation::Simulation;
+use crate::topology::HostId;
 
 /// The hooks of a wrapper. The defaults behave honestly.
 pub(crate) trait Behaviour {
@@ -172,20 +173,21 @@ define_behaviours! {
 }
 
 impl Simulation<'_> {
-    /// Calls a hook of `node` if it is malicious, and transmits what the hook sends.
+    /// Calls a hook of `id` if it is malicious, and transmits what the hook sends.
     fn call_behaviour<T>(
         &mut self,
-        node: NodeId,
+        id: HostId,
         hook: impl FnOnce(&mut dyn Behaviour, &mut Context) -> T,
     ) -> Result<Option<T>, Violation> {
-        let (time, host) = (self.queue.now(), &mut self.hosts[usize::from(node.0) - 1]);
+        let (time, host) = (self.queue.now(), &mut self.hosts[id]);
         let wall_time = host.read_clocks(time).wall;
         let (Some(behaviour), Some(replica)) = (&mut host.behaviour, &host.replica) else {
             return Ok(None);
         };
         let round = replica.round();
         let mut context = Context {
-            node,
+            node: id.node,
+            log: id.log,
             round,
             wall_time,
             committee: &self.committee,
@@ -200,18 +202,18 @@ impl Simulation<'_> {
         };
         let output = hook(behaviour.as_mut(), &mut context);
         for (recipients, message) in context.outbox {
-            self.transmit(node, recipients, Envelope { round, message })?;
+            self.transmit(id, recipients, Envelope { round, message })?;
         }
         Ok(Some(output))
     }
 
     pub(crate) fn accept_message(
         &mut self,
-        node: NodeId,
+        id: HostId,
         sender: NodeId,
         envelope: &Envelope,
     ) -> Result<bool, Violation> {
-        let is_accepted = self.call_behaviour(node, |behaviour, context| {
+        let is_accepted = self.call_behaviour(id, |behaviour, context| {
             envelope.round != context.round
                 || behaviour.accept_message(context, sender, &envelope.message)
         });
@@ -220,11 +222,11 @@ impl Simulation<'_> {
 
     pub(crate) fn send_through_behaviour(
         &mut self,
-        node: NodeId,
+        id: HostId,
         recipients: NodeSet,
         message: Message,
     ) -> Result<(), Violation> {
-        self.call_behaviour(node, |behaviour, context| {
+        self.call_behaviour(id, |behaviour, context| {
             behaviour.send_message(context, recipients, message)
         })
         .map(drop)
@@ -232,10 +234,10 @@ impl Simulation<'_> {
 
     pub(crate) fn forge_answers(
         &mut self,
-        node: NodeId,
+        id: HostId,
         request: &Request,
     ) -> Result<Option<Answers>, Violation> {
-        self.call_behaviour(node, |behaviour, context| {
+        self.call_behaviour(id, |behaviour, context| {
             behaviour.answer_request(context, request)
         })
         .map(Option::flatten)
@@ -243,17 +245,17 @@ impl Simulation<'_> {
 
     pub(crate) fn forge_round(
         &mut self,
-        node: NodeId,
+        id: HostId,
         round: &CertifiedRound,
     ) -> Result<Option<CertifiedRound>, Violation> {
-        self.call_behaviour(node, |behaviour, context| {
+        self.call_behaviour(id, |behaviour, context| {
             behaviour.forge_round(context, round)
         })
         .map(Option::flatten)
     }
 
-    pub(crate) fn poll_behaviour(&mut self, node: NodeId) -> Result<(), Violation> {
-        self.call_behaviour(node, |behaviour, context| behaviour.poll(context))
+    pub(crate) fn poll_behaviour(&mut self, id: HostId) -> Result<(), Violation> {
+        self.call_behaviour(id, |behaviour, context| behaviour.poll(context))
             .map(drop)
     }
 }
