@@ -1,8 +1,10 @@
 """The hashes and contexts of protocol.md."""
 
+import struct
+
 from blake3 import blake3
 
-from .borsh import U32, U64, encode
+from .borsh import U8, U32, U64, encode
 from .messages import (
     Claim,
     Clearing,
@@ -74,20 +76,52 @@ def derive_item_context(
     return compute_hash(domain, round_digest, carrier_key, encode(lane, U32))
 
 
-def hash_bid_ids(bid_ids: list[bytes]) -> bytes:
-    return compute_hash("tally v1 lane set", *bid_ids)
+def hash_possession(committee_id: bytes, round_id: int, node: int, shard: int) -> bytes:
+    numbers = encode(round_id, U64), encode(node, U8), encode(shard, U8)
+    return compute_hash("tally v5 key possession", committee_id, *numbers)
+
+
+def hash_bid_ids(shards: list[list[bytes]]) -> bytes:
+    """protocol.md 9.1. `shards` has one lane's ids in each shard of the round."""
+    digests = [compute_hash("tally v1 lane set", *bid_ids) for bid_ids in shards]
+    if len(digests) == 1:
+        return digests[0]
+    return compute_hash("tally v5 lane ids", encode(digests, list[Digest]))
 
 
 def hash_ciphertext(ciphertext: bytes) -> bytes:
     return compute_hash("tally v3 ciphertext", encode(ciphertext))
 
 
-def build_lane_set(manifest: Manifest, id_digest: bytes, ciphertexts: list[bytes]) -> LaneSet:
-    """protocol.md 9.1. `ciphertexts` are in any order."""
-    if not isinstance(manifest, TermsV3):
-        return LaneSet(len(ciphertexts), id_digest)
-    digests = encode(sorted(map(hash_ciphertext, ciphertexts)), list[Digest])
-    return LaneSet(len(ciphertexts), compute_hash("tally v3 lane set", id_digest, digests))
+def _hash_multiset(lanes: list[list[bytes]]) -> bytes:
+    """protocol.md 9.1. `lanes` has the digests of each lane's ciphertexts."""
+    words = struct.Struct("<1024I")
+    sums = [0] * 1024
+    for lane, digests in enumerate(lanes):
+        for digest in digests:
+            message = encode(lane, U32) + digest
+            hasher = blake3(message, derive_key_context="tally v5 ciphertext expansion")
+            expansion = words.unpack(hasher.digest(words.size))
+            sums = [(left + right) % 2**32 for left, right in zip(sums, expansion, strict=True)]
+    return compute_hash("tally v5 ciphertexts", words.pack(*sums))
+
+
+def build_lane_sets(
+    manifest: Manifest, id_digests: list[bytes], lanes: list[list[bytes]]
+) -> list[LaneSet]:
+    """protocol.md 9.1. `lanes` has each lane's ciphertexts, in any order."""
+    hashed = [sorted(map(hash_ciphertext, ciphertexts)) for ciphertexts in lanes]
+    if isinstance(manifest, TermsV5) and manifest.shard_count > 1:
+        multiset = _hash_multiset(hashed)
+        digests = [compute_hash("tally v5 lane set", ids, multiset) for ids in id_digests]
+    elif isinstance(manifest, TermsV3):
+        digests = [
+            compute_hash("tally v3 lane set", ids, encode(each, list[Digest]))
+            for ids, each in zip(id_digests, hashed, strict=True)
+        ]
+    else:
+        digests = id_digests
+    return [LaneSet(len(each), digest) for each, digest in zip(lanes, digests, strict=True)]
 
 
 def hash_closed_set(round_digest: bytes, lanes: list[LaneSet], withdrawn: list[int]) -> bytes:

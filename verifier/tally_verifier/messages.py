@@ -153,7 +153,8 @@ class ManifestV5(TermsV5):
 
 
 Lane = LaneV2 | LaneV1
-Manifest = ManifestV5 | ManifestV4 | ManifestV3 | ManifestV2 | ManifestV1
+DeclaredManifest = ManifestV5 | ManifestV4 | ManifestV3 | ManifestV2
+Manifest = DeclaredManifest | ManifestV1
 
 
 @dataclass(frozen=True)
@@ -203,7 +204,7 @@ class Proposal:
 
 
 @dataclass(frozen=True)
-class RoundKeys:
+class RoundKeysV1:
     DOMAIN: ClassVar[str] = "tally v1 round keys"
     round: U64
     manifest: Digest
@@ -212,6 +213,15 @@ class RoundKeys:
     confirmations: U64
     key_set: Digest
     encryption_keys: list[PointBytes]
+
+
+@dataclass(frozen=True)
+class ShardedRoundKeys(RoundKeysV1):
+    PREFIX: ClassVar[bytes] = b"\xff" * 8
+    shard_keys: list[list[PublicKey]]
+
+
+RoundKeys = ShardedRoundKeys | RoundKeysV1
 
 
 @dataclass(frozen=True)
@@ -534,6 +544,27 @@ class CheckShares:
     shares: bytes
 
 
+@dataclass(frozen=True)
+class Directive:
+    """No archive has this record, so its content is not decoded."""
+
+
+@dataclass(frozen=True)
+class Decision:
+    """No archive has this record, so its content is not decoded."""
+
+
+@dataclass(frozen=True)
+class DelegatedKey:
+    key: PublicKey
+    proof: Signature
+
+
+@dataclass(frozen=True)
+class Delegate:
+    keys: list[DelegatedKey]
+
+
 RecordBody = (
     TransportKey
     | Propose
@@ -560,6 +591,9 @@ RecordBody = (
     | HoldExpired
     | Plaintext
     | CheckShares
+    | Directive
+    | Decision
+    | Delegate
 )
 
 

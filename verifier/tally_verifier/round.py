@@ -7,15 +7,19 @@ from .crypto.awards import decode_award_key
 from .crypto.bids import BidKeys
 from .crypto.ed25519 import is_valid_key
 from .crypto.layout import Layout
-from .digests import hash_manifest
+from .digests import compute_hash, hash_manifest
 from .errors import require
-from .messages import CertifiedRound, Manifest, ManifestV1
+from .messages import CertifiedRound, Manifest, ManifestV1, ManifestV5, ShardedRoundKeys
 
 _CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f]")
 
 
 def build_layout(manifest: Manifest) -> Layout:
     return Layout(manifest.step_count, manifest.steps_per_element, len(manifest.carriers))
+
+
+def get_shard_count(manifest: Manifest) -> int:
+    return manifest.shard_count if isinstance(manifest, ManifestV5) else 1
 
 
 def verify_manifest(manifest: Manifest) -> None:
@@ -25,6 +29,8 @@ def verify_manifest(manifest: Manifest) -> None:
     build_layout(manifest)
     require(manifest.min_bids >= 3, f"min_bids {manifest.min_bids} is below 3")
     require(manifest.grace_ms > 0, "grace_ms is 0")
+    shard_count = get_shard_count(manifest)
+    require(1 <= shard_count <= 16, f"shard_count {shard_count} is not in 1..16")
     if not isinstance(manifest, ManifestV1):
         decode_award_key(manifest.award_key)
 
@@ -74,6 +80,25 @@ class VerifiedRound:
         self.carrier_indices = {
             carrier.public_key: index for index, carrier in enumerate(self.manifest.carriers)
         }
+        self.shard_count = get_shard_count(self.manifest)
+        self.shard_keys = self._get_shard_keys()
+
+    def _get_shard_keys(self) -> list[list[bytes]]:
+        """Return each node's delegated keys, after checking their shape (protocol.md 7.4)."""
+        node_count, shard_count = len(self.committee.node_keys), self.shard_count
+        cause = f"shard_keys does not fit {node_count} nodes and a shard_count of {shard_count}"
+        if not isinstance(self.keys, ShardedRoundKeys):
+            require(shard_count == 1, cause)
+            return [[]] * node_count
+        shard_keys = self.keys.shard_keys
+        require(shard_count > 1 and len(shard_keys) == node_count, cause)
+        require(all(len(keys) in (0, shard_count) for keys in shard_keys), cause)
+        return shard_keys
+
+    def get_shard(self, carrier: int) -> int:
+        """protocol.md 7.4."""
+        digest = compute_hash("tally v5 shard", self.manifest.carriers[carrier].public_key)
+        return int.from_bytes(digest[:8], "little") % self.shard_count
 
     def describe_lane(self, lane: int) -> str:
         return f"lane {self.manifest.lanes[lane].id!r}"

@@ -12,6 +12,7 @@ from archive_cases import CASES
 from check_cases import CHECK_CASES
 from public_cases import PUBLIC_CASES
 from sample import COMMITTEE, COMMITTEE_PATH, Sample
+from shard_cases import SHARD_CASES
 from tally_verifier.__main__ import main
 from tally_verifier.borsh import encode
 from tally_verifier.checks.structure import MAGIC, read_entries
@@ -23,7 +24,7 @@ from vectors import SAMPLE_DIRECTORY
 COMPLETED_PATH = SAMPLE_DIRECTORY / "completed.archive"
 COMPLETED = COMPLETED_PATH.read_bytes()
 for_each_case = pytest.mark.parametrize(
-    "case", CASES + PUBLIC_CASES + CHECK_CASES, ids=lambda case: case.edit.__name__
+    "case", CASES + PUBLIC_CASES + CHECK_CASES + SHARD_CASES, ids=lambda case: case.edit.__name__
 )
 
 
@@ -76,6 +77,14 @@ def test_either_proof_gives_the_same_curves(name, tmp_path, capsys):
     assert run_verifier(SAMPLE_DIRECTORY / f"{name}.archive", "--output", tmp_path) == 0
     assert ("A plaintext check proves" in capsys.readouterr().out) == (name == "checked")
     assert (tmp_path / "curves.csv").read_bytes() == (SAMPLE_DIRECTORY / "curves.csv").read_bytes()
+
+
+@pytest.mark.parametrize("name", ["sharded", "sharded-public"])
+def test_shards_give_the_same_curves(name, tmp_path):
+    path = SAMPLE_DIRECTORY / f"{name}.archive"
+    assert run_verifier(path, "--require-checkpoint", "--output", tmp_path) == 0
+    assert (tmp_path / "curves.csv").read_bytes() == (SAMPLE_DIRECTORY / "curves.csv").read_bytes()
+    assert Sample(name).encode() == path.read_bytes()
 
 
 def test_withdrawn_lanes_have_no_curve(tmp_path):

@@ -202,9 +202,9 @@ def test_result():
         [bytes([16 * lane + index]) * 32 for index in range(bid_count)]
         for lane, bid_count in enumerate([4, 3, 2, 0])
     ]
-    lane_sets = [
-        digests.build_lane_set(ROUND.manifest, digests.hash_bid_ids(ids), ids) for ids in lanes
-    ]
+    lane_sets = digests.build_lane_sets(
+        ROUND.manifest, [digests.hash_bid_ids([ids]) for ids in lanes], lanes
+    )
     closed_set = digests.hash_closed_set(ROUND.digest, lane_sets, [])
     assert closed_set.hex() == VECTORS["result"]["closed_set"]
     context = digests.derive_chunk_context(closed_set, 0)

@@ -12,7 +12,7 @@ use tally_protocol::{ClosedSet, ClosedSetBuilder, Digest, ItemKind, LaneIndex, V
 use crate::declarations::{FoldedBid, FoldedBids, fold_batch};
 use crate::pipeline::run_pipeline;
 use crate::reader::EntryReader;
-use crate::submissions::{authenticate_batch, read_batch, report_item};
+use crate::submissions::{ShardOrder, authenticate_batch, read_batch, report_item};
 use crate::{AuditError, CountedBid, CountedBids, Finding};
 
 /// The encrypted total of each lane, allocated at its first bid. Addition commutes, so threads add
@@ -63,7 +63,7 @@ pub(crate) fn check_bids(
     let mut builder = ClosedSetBuilder::new(lane_count);
     let mut lanes = vec![Vec::new(); lane_count];
     let clearing_steps = reader.take_clearing_steps()?;
-    let mut folded_bids = Vec::new();
+    let (mut folded_bids, mut order) = (Vec::new(), ShardOrder::default());
     run_pipeline(
         pool,
         || read_batch(reader, ItemKind::Bid),
@@ -84,6 +84,7 @@ pub(crate) fn check_bids(
             folded_bids.extend(folded);
             for (CountedBid { carrier, lane, id }, ciphertext) in bids.into_iter().zip(ciphertexts)
             {
+                builder.select_shard(order.check_item(round, ItemKind::Bid, id, carrier, lane)?);
                 builder.add_bid(lane, &id);
                 builder.add_ciphertext(lane, carrier, ciphertext);
                 lanes[lane.0 as usize].push((carrier, id));
@@ -100,7 +101,7 @@ pub(crate) fn check_bids(
             return Err(report_item(round, ItemKind::Bid, *id, key, lane, cause).into());
         }
     }
-    let closed_set = builder.build(round);
+    let closed_set = pool.install(|| builder.build(round));
     Ok((
         SummedSet { closed_set, totals },
         CountedBids { lanes },

@@ -8,7 +8,7 @@ use tally_protocol::{Claim, ItemId, ItemKind, PublishedResult, VerifiedRound};
 
 use crate::pipeline::run_pipeline;
 use crate::reader::EntryReader;
-use crate::submissions::{SignedItem, authenticate_batch, read_batch, report_item};
+use crate::submissions::{ShardOrder, SignedItem, authenticate_batch, read_batch, report_item};
 use crate::{AuditError, CountedBids, Finding};
 
 /// Takes every item of kind `Claim`, and passes them to `check_items` in batches, which returns
@@ -19,7 +19,7 @@ pub(crate) fn take_claims<T: Send>(
     reader: &mut EntryReader<impl Read>,
     check_items: impl Fn(&[SignedItem<'_>]) -> Result<Vec<T>, Finding> + Sync,
 ) -> Result<(Vec<Claim>, Vec<T>), AuditError> {
-    let mut claims = Vec::new();
+    let (mut claims, mut order) = (Vec::new(), ShardOrder::default());
     run_pipeline(
         pool,
         || read_batch(reader, ItemKind::Claim),
@@ -38,7 +38,10 @@ pub(crate) fn take_claims<T: Send>(
                 .collect())
         },
         |batch| {
-            claims.extend(batch?);
+            for (claim, id, value) in batch? {
+                order.check_item(round, ItemKind::Claim, id, claim.carrier, claim.lane)?;
+                claims.push((claim, id, value));
+            }
             Ok(())
         },
     )?;

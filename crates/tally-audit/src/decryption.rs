@@ -58,9 +58,7 @@ pub(crate) fn check_result(
         .into());
     }
     let lanes = || manifest.lanes.iter().zip(&result.lanes);
-    for ((lane, published), archived) in lanes().zip(&closed_set.lanes) {
-        compare_bids(&published.bids, archived).map_err(|cause| report_lane(lane, cause))?;
-    }
+    compare_bids(round, &result, &closed_set.lanes)?;
     for ((lane, published), index) in lanes().zip((0..).map(LaneIndex)) {
         let cause = match (
             published.is_withdrawn,
@@ -111,19 +109,33 @@ fn report_lane(lane: &Lane, cause: String) -> Finding {
     }
 }
 
-fn compare_bids(published: &LaneSet, archived: &LaneSet) -> Result<(), String> {
-    let (actual, expected) = (archived.bid_count, published.bid_count);
-    if actual != expected {
-        Err(format!(
-            "the archive has {actual} bids, but the result counts {expected}"
-        ))
-    } else if archived.digest != published.digest {
-        Err(format!(
-            "the archive's {actual} bids are not those that the result counts"
-        ))
-    } else {
-        Ok(())
+fn compare_bids(
+    round: &VerifiedRound,
+    result: &PublishedResult,
+    archived: &[LaneSet],
+) -> Result<(), Finding> {
+    let lanes = (round.manifest().lanes.iter()).zip(result.lanes.iter().zip(archived));
+    let differences = lanes.filter(|(_, (published, archived))| published.bids != **archived);
+    for (lane, (published, archived)) in differences.clone() {
+        let (actual, expected) = (archived.bid_count, published.bids.bid_count);
+        if actual != expected {
+            let cause = format!("the archive has {actual} bids, but the result counts {expected}");
+            return Err(report_lane(lane, cause));
+        }
     }
+    // With shards, every lane's digest covers the ciphertexts of all lanes.
+    if round.shard_count().get() > 1 && differences.clone().count() == archived.len() {
+        let cause = "the archive's ciphertexts are not those that the result counts".to_owned();
+        return Err(Finding::Result { cause });
+    }
+    differences
+        .clone()
+        .next()
+        .map_or(Ok(()), |(lane, (_, archived))| {
+            let count = archived.bid_count;
+            let cause = format!("the archive's {count} bids are not those that the result counts");
+            Err(report_lane(lane, cause))
+        })
 }
 
 fn compare_clearing(

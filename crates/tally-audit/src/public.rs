@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::io::Read;
 
 use rayon::ThreadPool;
+use rayon::prelude::*;
 use tally_crypto::bid::LaneTotal;
-use tally_protocol::{ClosedSet, Digest, Format, LaneIndex, LaneSet, VerifiedRound};
+use tally_protocol::{ClosedSet, Digest, Format, LaneIndex, VerifiedRound};
 
 use crate::bids::{SummedSet, Totals};
 use crate::error::describe_lane;
@@ -70,8 +71,9 @@ pub(crate) fn check_ciphertexts(
             Ok(())
         },
     )?;
-    let sets = (id_digests.into_iter().zip(&lanes)).map(|(ids, list)| LaneSet::new(ids, list));
-    let closed_set = ClosedSet::new(round, sets.collect(), withdrawn_lanes);
+    let sets = id_digests.into_par_iter().zip(lanes.par_iter().cloned());
+    let closed_set = (pool.install(|| ClosedSet::from_ciphertexts(round, sets)))
+        .with_withdrawn_lanes(round, withdrawn_lanes);
     Ok((
         SummedSet { closed_set, totals },
         CountedCiphertexts { lanes },

@@ -3,7 +3,9 @@
 use std::io::Read;
 
 use tally_protocol::archive::ArchivedSubmission;
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, PublicKey, Reason, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, ItemId, ItemKind, LaneIndex, PublicKey, Reason, ShardIndex, VerifiedRound,
+};
 
 use crate::error::describe_lane;
 use crate::reader::EntryReader;
@@ -57,6 +59,37 @@ pub(crate) fn report_item(
         carrier: carrier.map_or_else(|| key.to_string(), |carrier| carrier.id.clone()),
         lane: describe_lane(manifest, lane),
         cause: cause.to_string(),
+    }
+}
+
+/// Checks that the items of one kind are listed shard by shard.
+#[derive(Default)]
+pub(crate) struct ShardOrder(Option<(CarrierIndex, ShardIndex)>);
+
+impl ShardOrder {
+    /// Takes the next item, and returns the shard of its `carrier`.
+    pub(crate) fn check_item(
+        &mut self,
+        round: &VerifiedRound,
+        kind: ItemKind,
+        id: ItemId,
+        carrier: CarrierIndex,
+        lane: LaneIndex,
+    ) -> Result<ShardIndex, Finding> {
+        if let Some((_, shard)) = self.0.filter(|(previous, _)| *previous == carrier) {
+            return Ok(shard);
+        }
+        let key = &round.manifest().carriers[carrier.0 as usize].public_key;
+        let shard = round.get_carrier_shard(key);
+        match self.0.replace((carrier, shard)) {
+            Some((_, previous)) if previous > shard => {
+                let cause = format!(
+                    "it is listed in shard {previous}, but its carrier is in shard {shard}"
+                );
+                Err(report_item(round, kind, id, key, lane, cause))
+            }
+            _ => Ok(shard),
+        }
     }
 }
 

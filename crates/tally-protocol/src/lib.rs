@@ -24,6 +24,7 @@ pub mod key_file;
 mod lane_set;
 mod manifest;
 pub mod merkle;
+mod multiset_hash;
 mod outcome;
 mod overview;
 mod placement;
@@ -62,7 +63,7 @@ pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, R
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use events::RoundEvents;
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
-pub use lane_set::LaneSet;
+pub use lane_set::{ClosedSetBuilder, LaneBids, LaneSet, ShardSet};
 pub use manifest::{
     AwardRule, BidderList, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
 };
@@ -79,8 +80,8 @@ pub use record::{
 };
 pub use record_query::RecordQuery;
 pub use result::{
-    ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneStatus, MAX_CHUNKS,
-    PublishedResult, ResultError, ResultSummary,
+    ClosedSet, LANES_PER_CHUNK, LaneResult, LaneStatus, MAX_CHUNKS, PublishedResult, ResultError,
+    ResultSummary,
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
 pub use round_status::{RoundStatus, StatusCertificate};

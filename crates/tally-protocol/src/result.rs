@@ -8,55 +8,15 @@ use serde::{Deserialize, Serialize};
 use tally_crypto::Context;
 
 use crate::encoding::hash;
-use crate::lane_set::LaneSetBuilder;
 use crate::{
-    CarrierIndex, Certificate, CertificateError, Digest, Format, ItemId, LaneIndex, LaneSet,
-    LaneSummaries, LaneSummary, Manifest, ResultOverview, RoundEvents, RoundId, Statement,
-    VerifiedRound,
+    Certificate, CertificateError, Digest, Format, LaneIndex, LaneSet, LaneSummaries, LaneSummary,
+    Manifest, ResultOverview, RoundEvents, RoundId, Statement, VerifiedRound,
 };
 
 /// The number of lanes that one record of decryption shares covers.
 pub const LANES_PER_CHUNK: usize = 128;
 /// The most chunks of a closed set.
 pub const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK);
-
-/// Hashes accepted bids as they come.
-#[derive(Clone, Debug)]
-pub struct ClosedSetBuilder {
-    lanes: Vec<LaneSetBuilder>,
-}
-
-impl ClosedSetBuilder {
-    /// Starts with no bid on any of `lane_count` lanes.
-    pub fn new(lane_count: usize) -> Self {
-        Self {
-            lanes: (0..lane_count).map(|_| LaneSetBuilder::new()).collect(),
-        }
-    }
-
-    /// Adds an accepted bid. Panics if the round has no such lane.
-    pub fn add_bid(&mut self, lane: LaneIndex, id: &ItemId) {
-        self.lanes[lane.0 as usize].add_id(id);
-    }
-
-    /// Adds the [digest](VerifiedRound::hash_ciphertexts) of the accepted bid of `carrier` on `lane`.
-    /// The order of the calls does not matter, and a repeated one has no effect.
-    pub fn add_ciphertext(&mut self, lane: LaneIndex, carrier: CarrierIndex, ciphertext: Digest) {
-        self.lanes[lane.0 as usize].add_ciphertext(carrier, ciphertext);
-    }
-
-    /// Returns the hash of each lane's ids.
-    pub fn list_id_digests(&self) -> Vec<Digest> {
-        Vec::from_iter(self.lanes.iter().map(LaneSetBuilder::get_id_digest))
-    }
-
-    /// Returns the set of the bids added so far.
-    pub fn build(&self, round: &VerifiedRound) -> ClosedSet {
-        let format = round.manifest().format;
-        let lanes = self.lanes.iter().map(|lane| lane.build(format));
-        ClosedSet::new(round, lanes.collect(), BTreeSet::new())
-    }
-}
 
 /// The bids that a round counts.
 #[derive(Clone, Debug, PartialEq, Eq)]

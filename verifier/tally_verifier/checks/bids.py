@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from ..crypto.bids import Ciphertext, verify_bid
 from ..crypto.decryption import Total
-from ..digests import build_lane_set, hash_bid_ids, hash_ciphertext
+from ..digests import build_lane_sets, hash_bid_ids, hash_ciphertext
 from ..errors import attribute_errors, require
 from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, TermsV3
 from ..round import VerifiedRound
@@ -36,7 +36,11 @@ def check_bids(round_: VerifiedRound, submissions: list[ArchivedSubmission]) -> 
             require((bid.lane, bid.carrier) not in bids, "it is the carrier's second bid")
         bids[bid.lane, bid.carrier] = bid
         lanes[bid.lane].append(bid)
-    id_digests = [hash_bid_ids([bid.id for bid in lane]) for lane in lanes]
+    shards = range(round_.shard_count)
+    id_digests = [
+        hash_bid_ids([[bid.id for bid in lane if bid.shard == shard] for shard in shards])
+        for lane in lanes
+    ]
     ciphertexts = [[bid.data[: round_.layout.ciphertext_size] for bid in lane] for lane in lanes]
     return CountedBids(bids, *_add_lanes(round_, id_digests, ciphertexts))
 
@@ -69,11 +73,10 @@ def _add_lanes(
     round_: VerifiedRound, id_digests: list[bytes], lanes: list[list[bytes]]
 ) -> tuple[list[LaneSet], dict[int, Total]]:
     """Return the closed set and the totals of the ciphertexts in `lanes`."""
-    lane_sets, totals = [], {}
-    for lane, (id_digest, ciphertexts) in enumerate(zip(id_digests, lanes, strict=True)):
-        lane_sets.append(build_lane_set(round_.manifest, id_digest, ciphertexts))
+    totals = {}
+    for lane, ciphertexts in enumerate(lanes):
         with attribute_errors("10.2", round_.describe_lane(lane)):
             summands = [Ciphertext.decode_prefix(round_.layout, each) for each in ciphertexts]
         if summands:
             totals[lane] = Total(len(summands), functools.reduce(operator.add, summands))
-    return lane_sets, totals
+    return build_lane_sets(round_.manifest, id_digests, lanes), totals

@@ -11,7 +11,14 @@ from ..crypto.bids import Ciphertext
 from ..crypto.ristretto import IDENTITY
 from ..digests import compute_award_rank, compute_hash, compute_merkle_root
 from ..errors import attribute_errors, require
-from ..messages import Claim, DeclarationSummary, ManifestV2, PublishedResult, Terms
+from ..messages import (
+    Claim,
+    DeclarationSummary,
+    DeclaredManifest,
+    ManifestV2,
+    PublishedResult,
+    Terms,
+)
 from ..round import VerifiedRound
 from .bids import CountedBids
 from .claims import list_claimed_bids
@@ -32,7 +39,7 @@ def check_clearing_steps(round_: VerifiedRound, archive: Archive, result: Publis
 
 def check_declarations(
     round_: VerifiedRound,
-    manifest: Terms,
+    manifest: DeclaredManifest,
     counted: CountedBids,
     archive: Archive,
     result: PublishedResult,
@@ -48,7 +55,7 @@ def check_declarations(
 
 
 def rank_declarers(
-    manifest: Terms, seed: bytes, answers: dict[Claim, Ciphertext]
+    manifest: DeclaredManifest, seed: bytes, answers: dict[Claim, Ciphertext]
 ) -> list[Claim]:
     """awards.md 6.2: the declarers, by lane and then by rank."""
     ranks = {}
@@ -65,7 +72,7 @@ def rank_declarers(
 
 
 def summarize_declarations(
-    manifest: Terms,
+    manifest: DeclaredManifest,
     counted: CountedBids,
     result: PublishedResult,
     answers: dict[Claim, Ciphertext],

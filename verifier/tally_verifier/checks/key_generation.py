@@ -4,10 +4,11 @@ from dataclasses import dataclass
 
 from ..committee import Committee
 from ..crypto import dkg
-from ..digests import derive_dkg_context
+from ..crypto.ed25519 import is_valid_key, is_valid_signature
+from ..digests import derive_dkg_context, hash_possession
 from ..errors import InvalidArchiveError, attribute_errors, require
-from ..messages import Complaint, Confirm, Dealing, SignedRecord, TransportKey
-from ..round import VerifiedRound, build_layout
+from ..messages import Complaint, Confirm, Dealing, Delegate, SignedRecord, TransportKey
+from ..round import VerifiedRound, build_layout, get_shard_count
 from .proposals import Terms
 from .records import select_records
 
@@ -15,6 +16,7 @@ from .records import select_records
 @dataclass(frozen=True)
 class KeyGeneration:
     transport_keys: list[bytes | None]
+    shard_keys: dict[int, list[bytes]]
     parameters: dkg.Parameters
     dealings: dict[int, dkg.Dealing]
     disqualified_dealers: set[int]
@@ -25,6 +27,7 @@ def check_key_generation(
 ) -> KeyGeneration | None:
     """archive.md 3.4 to 3.6. Returns `None` if there is no manifest."""
     transport_keys = _check_transport_keys(len(committee.node_keys), records)
+    shard_keys = _check_delegations(committee, round_id, terms, records)
     parameters = None
     if terms.manifest is not None:
         context = derive_dkg_context(committee.id, round_id, terms.manifest, transport_keys)
@@ -52,7 +55,7 @@ def check_key_generation(
                 disqualified_dealers.add(dealer)
     if parameters is None:
         return None
-    return KeyGeneration(transport_keys, parameters, dealings, disqualified_dealers)
+    return KeyGeneration(transport_keys, shard_keys, parameters, dealings, disqualified_dealers)
 
 
 def _check_transport_keys(node_count: int, records: list[SignedRecord]) -> list[bytes | None]:
@@ -65,6 +68,32 @@ def _check_transport_keys(node_count: int, records: list[SignedRecord]) -> list[
             require(body.sequence >= sequences.get(node, 0), f"sequence falls to {body.sequence}")
         keys[node - 1], sequences[node] = body.key, body.sequence
     return keys
+
+
+def _check_delegations(
+    committee: Committee, round_id: int, terms: Terms, records: list[SignedRecord]
+) -> dict[int, list[bytes]]:
+    """archive.md 3.11."""
+    shard_keys: dict[int, list[bytes]] = {}
+    for index, node, body in select_records(records, Delegate):
+        subject = f"delegation of node {node}"
+        if terms.manifest is None or index < terms.open_record_index:
+            raise InvalidArchiveError("3.11", subject, "no Open proposal precedes it")
+        with attribute_errors("3.11", subject):
+            key_count, shard_count = len(body.keys), get_shard_count(terms.manifest)
+            require(node not in shard_keys, "it is the node's second delegation")
+            require(
+                key_count == shard_count > 1,
+                f"it has {key_count} keys, and shard_count is {shard_count}",
+            )
+            for shard, each in enumerate(body.keys):
+                digest = hash_possession(committee.id, round_id, node, shard)
+                require(
+                    is_valid_key(each.key) and is_valid_signature(each.key, digest, each.proof),
+                    f"the key or proof of shard {shard} is invalid",
+                )
+        shard_keys[node] = [each.key for each in body.keys]
+    return shard_keys
 
 
 def check_round_keys(
@@ -82,6 +111,11 @@ def check_round_keys(
             keys.transport_keys == generation.transport_keys,
             "transport_keys differs from the records",
         )
+        for node, shard_keys in enumerate(round_.shard_keys, 1):
+            require(
+                shard_keys == generation.shard_keys.get(node, []),
+                f"the shard keys of node {node} differ from the records",
+            )
         dealers = _list_nodes(keys.dealers)
         require(len(dealers) >= threshold, f"only nodes {dealers} are dealers")
         for node in dealers:

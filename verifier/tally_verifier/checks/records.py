@@ -13,6 +13,7 @@ from ..messages import (
     Confirm,
     DatedSeal,
     Dealing,
+    Delegate,
     Hold,
     HoldsShare,
     ItemKind,
@@ -28,7 +29,8 @@ from ..messages import (
 
 BodyT = TypeVar("BodyT")
 _DKG_STEPS = (TransportKey, Timeout, Dealing, Complaint, Confirm)
-_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal, DatedSeal, Hold, HoldsShare)
+_CLOSE_BODIES = (NoKeyShare, Seal, DatedSeal, Hold, HoldsShare)
+_SETUP_BODIES = (*_DKG_STEPS, *_CLOSE_BODIES, Delegate, Propose, Approve)
 
 
 def select_records(

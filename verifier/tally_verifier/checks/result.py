@@ -88,6 +88,9 @@ def _check_lane_sets(round_: VerifiedRound, sets: list[LaneSet], results: list[L
                 actual.bid_count == result.bids.bid_count,
                 f"the archive has {actual.bid_count} bids, and the result {result.bids.bid_count}",
             )
+    # With shards, any other ciphertext changes every lane's digest, but only its own lane's count.
+    for lane, (actual, result) in enumerate(zip(sets, results, strict=True)):
+        with attribute_errors("5.3", round_.describe_lane(lane)):
             require(actual == result.bids, "the result counts other bids, or another order")
 
 

@@ -16,6 +16,7 @@ class AcceptedItem:
 
     id: bytes
     carrier: int
+    shard: int
     lane: int
     data: bytes
     context: bytes
@@ -25,8 +26,16 @@ class AcceptedItem:
 def check_submissions(
     round_: VerifiedRound, submissions: list[ArchivedSubmission]
 ) -> Iterator[AcceptedItem]:
+    listed_shard = 0
     for submission in submissions:
-        yield from _check_submission(round_, submission)
+        for item in _check_submission(round_, submission):
+            with attribute_errors("4.5", item.description):
+                require(
+                    item.shard >= listed_shard,
+                    f"it is listed in shard {listed_shard}, its carrier in shard {item.shard}",
+                )
+            listed_shard = item.shard
+            yield item
 
 
 def _check_submission(
@@ -37,6 +46,7 @@ def _check_submission(
     with attribute_errors("4.1", f"{kind} submission of key {header.carrier.hex()}"):
         require(header.carrier in round_.carrier_indices, "the key is not on the roster")
     carrier = round_.carrier_indices[header.carrier]
+    shard = round_.get_shard(carrier)
     owner = f"carrier {round_.manifest.carriers[carrier].id!r}"
 
     with attribute_errors("4.1", f"{kind} submission of {owner}"):
@@ -62,4 +72,4 @@ def _check_submission(
             actual_id = compute_item_id(header.kind, round_.id, header.carrier, item)
             require(actual_id == item_id, "its content does not have the signed id")
         context = derive_item_context(header.kind, round_.digest, header.carrier, item.lane)
-        yield AcceptedItem(item_id, carrier, item.lane, item.data, context, description)
+        yield AcceptedItem(item_id, carrier, shard, item.lane, item.data, context, description)

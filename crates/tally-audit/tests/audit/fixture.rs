@@ -1,5 +1,6 @@
 //! Builds archives directly from the cryptography and the protocol types, with access to every secret.
 
+use std::num::NonZeroU8;
 use std::sync::Arc;
 
 use curve25519_dalek::Scalar;
@@ -22,6 +23,7 @@ pub const CLOSE_TIME: Timestamp = Timestamp(1_800_000_000_000);
 pub const EXTENDED_CLOSE_TIME: Timestamp = Timestamp(1_800_000_600_000);
 /// Node 4 deals a wrong share to node 2, so nodes 1 to 3 are the dealers and the quorum.
 pub const QUORUM: [u8; 3] = [1, 2, 3];
+pub const SHARD_COUNT: NonZeroU8 = NonZeroU8::new(3).expect("3 is not 0");
 const EXCHANGE: u8 = 100;
 
 /// A carrier index, a lane index and the lowest step with a yes.
@@ -199,15 +201,54 @@ fn sign_transport_keys(secrets: &[TransportSecret], rng: &mut ChaCha20Rng) -> Ve
     records
 }
 
+pub fn create_delegation(node: u8, shard_count: NonZeroU8) -> Delegation {
+    Delegation::new(
+        &create_committee(),
+        ROUND,
+        NodeId(node),
+        &derive_key(node),
+        shard_count,
+    )
+}
+
+/// Appends the delegations of [`QUORUM`] to `records` if there are shards, and returns `shard_keys`.
+fn delegate_keys(shard_count: NonZeroU8, records: &mut Vec<Entry>) -> Vec<Vec<PublicKey>> {
+    if shard_count.get() == 1 {
+        return Vec::new();
+    }
+    let shard_keys = QUORUM.map(|node| {
+        let delegation = create_delegation(node, shard_count);
+        records.push(sign_record(node, RecordBody::Delegate(delegation.clone())));
+        delegation.0.iter().map(|(key, _)| *key).collect()
+    });
+    shard_keys.into_iter().chain([Vec::new()]).collect()
+}
+
 impl Fixture {
+    pub fn get_shard(&self, carrier: u8) -> ShardIndex {
+        (self.round).get_carrier_shard(&get_carrier_key(carrier).public_key())
+    }
+
     /// Runs key generation, with one dealer disqualified, and adopts an extension.
     pub fn open_round(lane_count: usize) -> Self {
         Self::open_round_with_format(lane_count, Format::CURRENT)
     }
 
     pub fn open_round_with_format(lane_count: usize, format: Format) -> Self {
+        Self::open_manifest(create_manifest(lane_count, format))
+    }
+
+    /// Opens a round with 4 lanes and 3 shards, for which node 4 delegates no keys.
+    pub fn open_sharded_round() -> Self {
+        Self::open_manifest(Manifest {
+            shard_count: SHARD_COUNT,
+            ..create_manifest(4, Format::CURRENT)
+        })
+    }
+
+    fn open_manifest(manifest: Manifest) -> Self {
         let (committee, mut rng) = (create_committee(), ChaCha20Rng::seed_from_u64(1));
-        let manifest = Arc::new(create_manifest(lane_count, format));
+        let manifest = Arc::new(manifest);
         let secrets = [(); 4].map(|()| TransportSecret::generate(&mut rng));
         let transport_keys: Vec<_> = secrets
             .iter()
@@ -215,6 +256,7 @@ impl Fixture {
             .collect();
         let mut records = sign_transport_keys(&secrets, &mut rng);
         records.extend(adopt_motion(Motion::Open(manifest.clone())).1);
+        let shard_keys = delegate_keys(manifest.shard_count, &mut records);
 
         let (layout, digest) = (
             manifest.get_layout().expect("the layout is valid"),
@@ -268,7 +310,7 @@ impl Fixture {
 
         let keys = PublicKeySet::combine(&parameters, &dealings).expect("there are enough dealers");
         let round_keys = certify_statement(RoundKeys {
-            shard_keys: Vec::new(),
+            shard_keys,
             round: ROUND,
             manifest: digest,
             transport_keys,
@@ -320,8 +362,11 @@ impl Fixture {
             fixture.withdraw_lanes(withdrawn);
         }
         let mut builder = ClosedSetBuilder::new(lane_count);
-        for carrier_bids in bids.chunk_by(|left, right| left.0 == right.0) {
+        let mut submissions = Vec::from_iter(bids.chunk_by(|left, right| left.0 == right.0));
+        submissions.sort_by_key(|bids| fixture.get_shard(bids[0].0));
+        for carrier_bids in submissions {
             let carrier = carrier_bids[0].0;
+            builder.select_shard(fixture.get_shard(carrier));
             // Each submission starts with a refused item, whose bytes the archive omits.
             let mut items = vec![Item {
                 lane: LaneIndex(0),
@@ -375,36 +420,41 @@ impl Fixture {
     /// Does [`Self::complete_round`] from the open round `fixture`.
     pub fn finish_round(fixture: Self) -> Self {
         let mut fixture = Self::close_round(fixture, &BIDS, &[]);
+        fixture.declare_answers();
+        fixture
+    }
+
+    /// Adds the declarations of carriers 0 to 3 on lane 0 of [`BIDS`], and the checkpoint.
+    pub fn declare_answers(&mut self) {
         let mut answers = Vec::new();
-        for carrier in [2, 0, 3, 1] {
-            let item = fixture.create_claim(carrier, 0, 5);
+        let mut carriers = [2, 0, 3, 1];
+        carriers.sort_by_key(|carrier| self.get_shard(*carrier));
+        for carrier in carriers {
+            let item = self.create_claim(carrier, 0, 5);
             let answer = get_declared_ciphertext(&item.bytes).expect("it is a declaration");
             answers.push((item.lane, CarrierIndex(carrier.into()), answer));
-            fixture
-                .claims
-                .push(sign_item(carrier, ItemKind::Claim, item));
+            self.claims.push(sign_item(carrier, ItemKind::Claim, item));
         }
-        let result = fixture.get_result().clone();
-        fixture.clearing_steps = Some(result.lanes.iter().map(|lane| lane.clearing_step).collect());
+        let result = self.get_result().clone();
+        self.clearing_steps = Some(result.lanes.iter().map(|lane| lane.clearing_step).collect());
         let bids = BIDS.map(|(carrier, lane, _)| (LaneIndex(lane), CarrierIndex(carrier.into())));
-        let bid_ids = fixture.encrypted_bids.iter().map(|(carrier, item, _)| {
+        let bid_ids = self.encrypted_bids.iter().map(|(carrier, item, _)| {
             let key = get_carrier_key(*carrier).public_key();
             ItemId::new(ItemKind::Bid, ROUND, &key, item.lane, &item.bytes)
         });
-        let blinding = tally_protocol::derive_blinding(&fixture.round, bid_ids);
+        let blinding = tally_protocol::derive_blinding(&self.round, bid_ids);
         let conclusion = Conclusion::Declared {
             result: result.certificate.statement,
             declarations: Ranking::new(
-                &fixture.round,
+                &self.round,
                 &Declarations::new(&result, blinding, bids, answers),
             )
             .summarize(),
         };
-        fixture.checkpoint = Some(certify_statement(Checkpoint {
+        self.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,
             conclusion,
         }));
-        fixture
     }
 
     /// Adopts a cancellation and certifies it.

@@ -12,5 +12,6 @@ mod records;
 #[path = "../../../tally-crypto/tests/threshold/reference.rs"]
 mod reference;
 mod results;
+mod shards;
 mod valid;
 mod withdrawals;

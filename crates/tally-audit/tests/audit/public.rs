@@ -8,12 +8,12 @@ use tally_protocol::{ClosedSetBuilder, ItemId, ItemKind, LaneIndex};
 use crate::fixture::*;
 
 /// Returns the entry with the sorted `ciphertexts` of `lane`.
-fn create_entry(fixture: &Fixture, lane: u32, mut ciphertexts: Vec<Vec<u8>>) -> Entry {
+pub fn create_entry(fixture: &Fixture, lane: u32, mut ciphertexts: Vec<Vec<u8>>) -> Entry {
     ciphertexts.sort_by_key(|each| fixture.round.hash_ciphertexts([&each[..]]));
     Entry::Ciphertexts(LaneIndex(lane), ciphertexts.concat())
 }
 
-fn list_ciphertexts(fixture: &Fixture, lane: u32) -> Vec<Vec<u8>> {
+pub fn list_ciphertexts(fixture: &Fixture, lane: u32) -> Vec<Vec<u8>> {
     let items = fixture.encrypted_bids.iter().map(|(_, item, _)| item);
     (items.filter(|item| item.lane.0 == lane))
         .map(|item| item.bytes[..fixture.round.layout().ciphertext_size()].to_vec())
@@ -31,11 +31,16 @@ pub fn convert_to_public(mut fixture: Fixture) -> Fixture {
     for (carrier, item, _) in &fixture.encrypted_bids {
         let key = get_carrier_key(*carrier).public_key();
         let id = ItemId::new(ItemKind::Bid, ROUND, &key, item.lane, &item.bytes);
+        builder.select_shard(fixture.get_shard(*carrier));
         builder.add_bid(item.lane, &id);
     }
     let lanes =
         [0, 1, 2].map(|lane| create_entry(&fixture, lane, list_ciphertexts(&fixture, lane)));
-    fixture.bids = [&[Entry::IdDigests(builder.list_id_digests())][..], &lanes].concat();
+    fixture.bids = [
+        &[Entry::IdDigests(builder.list_id_digests(&fixture.round))][..],
+        &lanes,
+    ]
+    .concat();
     (fixture.clearing_steps, fixture.claims) = (None, vec![Entry::DeclaredTotals(totals)]);
     fixture
 }

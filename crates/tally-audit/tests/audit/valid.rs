@@ -234,6 +234,13 @@ fn committed_archives_pass() {
     let archive = load_file("public.archive", &public.encode_archive());
     assert!(audit_bytes(&committee, &archive).unwrap().is_public());
 
+    let sharded = Fixture::finish_round(Fixture::open_sharded_round());
+    let archive = load_file("sharded.archive", &sharded.encode_archive());
+    assert_eq!(audit_bytes(&committee, &archive).unwrap().count_bids(), 10);
+    let public = crate::public::convert_to_public(sharded);
+    let archive = load_file("sharded-public.archive", &public.encode_archive());
+    assert!(audit_bytes(&committee, &archive).unwrap().is_public());
+
     let archive = load_file(
         "completed.archive",
         &Fixture::complete_round().encode_archive(),

@@ -11,6 +11,7 @@ mod merkle;
 mod placement;
 mod prices;
 mod results;
+mod shards;
 mod signatures;
 mod submissions;
 mod succession;

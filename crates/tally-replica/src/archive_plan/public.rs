@@ -65,6 +65,12 @@ impl CiphertextIndexer {
             let accepted = (batch.locate_items().zip(flags))
                 .filter_map(|(bid, is_accepted)| is_accepted.then_some(bid));
             let bids = Vec::from_iter(accepted);
+            // Every accepted item of a batch is of one shard.
+            let carriers = (batch.submissions().iter())
+                .flat_map(|each| each.items().map(|_| &each.header().carrier));
+            if let Some((key, _)) = carriers.zip(flags).find(|(_, is_accepted)| **is_accepted) {
+                self.ids.select_shard(self.round.get_carrier_shard(key));
+            }
             let digests =
                 (self.round).hash_ciphertexts(bids.iter().map(|(_, item, _)| &item.bytes[..]));
             for ((id, item, offset), digest) in bids.into_iter().zip(digests) {
@@ -84,7 +90,7 @@ impl CiphertextIndexer {
     /// Returns the public archive's pieces in order, once [`Self::is_complete`].
     pub fn list_pieces(self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {
         let batches: Arc<[BatchId]> = self.plan.bids.iter().map(|(id, _)| *id).collect();
-        let mut pieces = vec![Entry::IdDigests(self.ids.list_id_digests()).into()];
+        let mut pieces = vec![Entry::IdDigests(self.ids.list_id_digests(&self.round)).into()];
         for (lane, mut bids) in (0..).map(LaneIndex).zip(self.lanes) {
             bids.sort_unstable();
             pieces.extend(bids.chunks(RUN_LENGTH).map(|run| {

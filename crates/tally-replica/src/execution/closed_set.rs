@@ -1,10 +1,9 @@
 //! Builds the closed set in a job, from the outcomes and the digests of the ciphertexts.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tally_protocol::{ClosedSet, ClosedSetBuilder, Digest, LaneIndex, Outcome, VerifiedRound};
+use tally_protocol::{ClosedSet, Digest, LaneBids, Outcome, ShardSet, VerifiedRound};
 
 use super::outcome_list::OutcomeList;
 
@@ -23,39 +22,41 @@ impl CiphertextDigests {
 }
 
 /// Returns the set of the first `bid_count` accepted `outcomes`, all of whose blocks are verified.
-pub(super) fn build_closed_set(
+pub(super) fn build_shard_set(
     round: &VerifiedRound,
     outcomes: &OutcomeList,
     bid_count: usize,
     digests: &CiphertextDigests,
-) -> ClosedSet {
+) -> ShardSet {
     let accepted = || (outcomes.iter().filter(|outcome| outcome.refusal.is_none())).take(bid_count);
     let mut bid_counts = vec![0; round.manifest().lanes.len()];
     accepted().for_each(|bid| bid_counts[bid.lane.0 as usize] += 1);
     let mut lanes = Vec::from_iter(bid_counts.into_iter().map(Vec::with_capacity));
     let mut digests = digests.0.iter().flat_map(|block| &block[..]);
     accepted().for_each(|bid| lanes[bid.lane.0 as usize].push((bid, digests.next())));
-    let build_lane = |bids: Vec<(&Outcome, Option<&Digest>)>| {
-        // A loop that only copies waits for many cache misses at once.
-        let copy_bid = |(bid, digest): (&Outcome, Option<&Digest>)| (*bid, digest.copied());
-        let (bids, mut builder) = (
-            Vec::from_iter(bids.into_iter().map(copy_bid)),
-            ClosedSetBuilder::new(1),
-        );
-        for (bid, digest) in bids {
-            builder.add_bid(LaneIndex(0), &bid.id);
-            if let Some(digest) = digest {
-                builder.add_ciphertext(LaneIndex(0), bid.carrier, digest);
-            }
-        }
-        builder.build(round).lanes[0]
+    // A loop that only copies waits for many cache misses at once.
+    let copy_lane = |bids: Vec<(&Outcome, Option<&Digest>)>| LaneBids {
+        ids: bids.iter().map(|(bid, _)| bid.id).collect(),
+        ciphertexts: bids.iter().filter_map(|bid| bid.1.copied()).collect(),
     };
-    let lanes = lanes.into_par_iter().map(build_lane).collect();
-    ClosedSet::new(round, lanes, BTreeSet::new())
+    ShardSet::new(round, lanes.into_par_iter().map(copy_lane))
+}
+
+/// Does [`build_shard_set`] for a round with one shard.
+pub(super) fn build_closed_set(
+    round: &VerifiedRound,
+    outcomes: &OutcomeList,
+    bid_count: usize,
+    digests: &CiphertextDigests,
+) -> ClosedSet {
+    let set = build_shard_set(round, outcomes, bid_count, digests);
+    ClosedSet::merge(round, &[set]).expect("the round has one shard")
 }
 
 #[cfg(test)]
 mod tests {
+    use tally_protocol::{ClosedSetBuilder, LaneIndex};
+
     use super::*;
     use crate::certified_outcomes::create_outcomes;
     use crate::harness::{Harness, create_digest};
