@@ -10,11 +10,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_client::{Evidence, Verdict};
 use tally_protocol::{
     CarrierIndex, Certificate, Committee, Digest, ItemId, LaneIndex, Manifest, NodeId, NodeSet,
-    Outcome, OutcomeRoot, Reason, Receipt, Refusal, ResultSummary, RoundId, Signature, Signed,
+    Outcome, OutcomeRoot, Reason, Receipt, Refusal, ResultSummary, RoundId, RoundKeys, ShardIndex,
+    Signature, Signed, VerifiedRound,
 };
 
-use crate::Timeline;
-use crate::file::{Magic, read_value, write_value};
+use crate::file::{Magic, read_file, write_file};
+use crate::{LogId, Timeline};
 
 const MAGIC: Magic = *b"TALLYHI\x03";
 
@@ -110,6 +111,15 @@ impl Answer {
         }
     }
 
+    /// Iterates over its receipts, including that of a duplicate's first bid.
+    pub fn iterate_receipts(&self) -> impl Iterator<Item = &CompactReceipt> {
+        let first = match self {
+            Self::Receipt { first, .. } | Self::OwnCheck { first, .. } => first.as_ref(),
+            _ => None,
+        };
+        self.get_receipt().into_iter().chain(first)
+    }
+
     pub fn is_accepted(&self) -> bool {
         !matches!(self, Self::Unknown) && self.get_reason().is_none()
     }
@@ -130,8 +140,18 @@ pub struct History {
     pub(crate) committee: Digest,
     pub(crate) round: RoundId,
     pub(crate) manifest: Arc<Manifest>,
-    /// The faults.
+    /// The faults of the coordinators' processes.
     pub timeline: Timeline,
+    /// For each of several shards, the faults of the processes that host it. A shard without an entry has `timeline`.
+    /// In a file it follows the other fields, with `keys`, and only if the round has several shards.
+    #[borsh(skip)]
+    pub shard_timelines: Vec<Timeline>,
+    /// The keys that the shards' committees follow from.
+    #[borsh(skip)]
+    pub(crate) keys: Option<Certificate<RoundKeys>>,
+    /// The shard of the carrier that is not on the roster. Only the simulator has one.
+    #[borsh(skip)]
+    pub unlisted_carrier_shard: ShardIndex,
     /// When a client first had the result, and its summary. An encoded summary has no `events`, so that the
     /// layout is the same for every format.
     #[borsh(serialize_with = "serialize_result")]
@@ -191,6 +211,9 @@ impl History {
             round,
             manifest,
             timeline: Timeline::default(),
+            shard_timelines: Vec::new(),
+            keys: None,
+            unlisted_carrier_shard: ShardIndex(0),
             result: None,
             is_from_file: false,
             closed_set_ms: None,
@@ -214,6 +237,38 @@ impl History {
     /// The round.
     pub fn round(&self) -> RoundId {
         self.round
+    }
+
+    /// Records the certified keys of `round`. The evidence of a round with several shards is valid only under them.
+    pub fn set_round(&mut self, round: &VerifiedRound) {
+        self.keys = self
+            .has_shard_logs()
+            .then(|| round.certified().keys.clone());
+    }
+
+    pub(crate) fn has_shard_logs(&self) -> bool {
+        self.manifest.shard_count.get() > 1
+    }
+
+    /// Returns the log that orders the submissions of `carrier`.
+    pub fn get_carrier_log(&self, carrier: CarrierIndex) -> LogId {
+        if !self.has_shard_logs() {
+            return LogId::Control;
+        }
+        match self.manifest.carriers.listed().get(carrier.0 as usize) {
+            Some(carrier) => LogId::select(&carrier.public_key, self.manifest.shard_count),
+            None => LogId::Shard(self.unlisted_carrier_shard),
+        }
+    }
+
+    /// Returns the faults of the processes that run `log`.
+    pub fn get_timeline(&self, log: LogId) -> &Timeline {
+        match log {
+            LogId::Control => &self.timeline,
+            LogId::Shard(shard) => {
+                (self.shard_timelines.get(usize::from(shard.0))).unwrap_or(&self.timeline)
+            }
+        }
     }
 
     /// Records `send` and the evidence of its `verdict`. Shared evidence is stored once.
@@ -329,30 +384,39 @@ impl History {
         if self.timeline == Timeline::default() {
             self.timeline = other.timeline;
         }
+        if self.shard_timelines.is_empty() {
+            self.shard_timelines = other.shard_timelines;
+        }
+        self.keys = self.keys.take().or(other.keys);
         Ok(())
     }
 
     /// Writes the history to `path`.
     pub fn write(&self, path: &Path) -> Result<()> {
-        write_value(path, MAGIC, self)
+        write_file(path, MAGIC, |output| match self.has_shard_logs() {
+            true => (self, &self.keys, &self.shard_timelines).serialize(output),
+            false => self.serialize(output),
+        })
     }
 
     /// Reads the history at `path`.
     pub fn read(path: &Path) -> Result<Self> {
-        let history = Self {
-            is_from_file: true,
-            ..read_value(path, MAGIC)?
-        };
+        let history = read_file(path, MAGIC, |input| {
+            let mut history = Self::deserialize_reader(input)?;
+            if history.has_shard_logs() {
+                (history.keys, history.shard_timelines) = <_>::deserialize_reader(input)?;
+            }
+            Ok(Self {
+                is_from_file: true,
+                ..history
+            })
+        })?;
         let is_consistent = history.sends.iter().all(|(_, answer)| match answer {
             Answer::Unknown => true,
             Answer::WithoutEvidence(_) => false,
-            Answer::Receipt { receipt, first } => first
-                .iter()
-                .chain([receipt])
-                .all(|receipt| receipt.root_index < history.roots.len()),
-            Answer::OwnCheck { first, .. } => first
-                .iter()
-                .all(|receipt| receipt.root_index < history.roots.len()),
+            Answer::Receipt { .. } | Answer::OwnCheck { .. } => {
+                (answer.iterate_receipts()).all(|receipt| receipt.root_index < history.roots.len())
+            }
             Answer::Refusals(_, indices) => indices.iter().all(|i| *i < history.refusals.len()),
         });
         ensure!(

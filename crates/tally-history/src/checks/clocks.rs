@@ -48,22 +48,17 @@ impl Run<'_> {
         &self,
         direction: Direction,
     ) -> impl Iterator<Item = (RangeInclusive<i64>, i64)> {
-        self.history
-            .timeline
-            .list_periods()
-            .map(move |(interval, period)| {
-                let states = self
-                    .committee
-                    .nodes()
-                    .iter()
-                    .map(|node| period.get_state(node));
-                (
-                    interval,
-                    self.select_witnessed_error_ms(
-                        states.map(|state| direction.get_error_ms(state)),
-                    ),
-                )
-            })
+        self.timeline.list_periods().map(move |(interval, period)| {
+            let states = self
+                .committee
+                .nodes()
+                .iter()
+                .map(|node| period.get_state(node));
+            (
+                interval,
+                self.select_witnessed_error_ms(states.map(|state| direction.get_error_ms(state))),
+            )
+        })
     }
 
     /// Returns the first time at which the grace period is over on a weak quorum of clocks at once.
@@ -106,7 +101,7 @@ impl Run<'_> {
         direction: Direction,
         interval: &RangeInclusive<i64>,
     ) -> i64 {
-        let (committee, timeline) = (self.committee, &self.history.timeline);
+        let (committee, timeline) = (self.committee, self.timeline);
         if timeline.get_state(node, 0).is_malicious {
             return i64::MAX;
         }

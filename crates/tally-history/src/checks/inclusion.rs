@@ -81,7 +81,7 @@ impl Precondition<'_> {
     /// other around the close, and keep their data from `arrival_ms` until the set is closed.
     fn has_group(&mut self, entry_node: NodeId, arrival_ms: i64) -> bool {
         let (run, interval) = (self.run, self.get_interval(arrival_ms));
-        let (nodes, timeline) = (run.committee.nodes(), &run.history.timeline);
+        let (nodes, timeline) = (run.committee.nodes(), run.timeline);
         let get_queue_delay_ms = |node| *self.queue_delays_ms.get(&node).unwrap_or(&0);
         let is_link_timely = |first: NodeId, second: NodeId| {
             timeline.get_periods(&interval).all(|period| {
@@ -132,7 +132,7 @@ impl Precondition<'_> {
     /// Returns whether `node` keeps its memory from `arrival_ms` until the close is over.
     fn stays_alive(&self, node: NodeId, arrival_ms: i64) -> bool {
         let interval = arrival_ms..=*self.get_interval(arrival_ms).end();
-        let mut states = self.run.history.timeline.get_states(node, &interval);
+        let mut states = self.run.timeline.get_states(node, &interval);
         states.all(|state| state.process != ProcessState::Killed)
     }
 
@@ -153,11 +153,11 @@ impl Precondition<'_> {
                  ..
              }| {
                 // Times are rounded, so a fault in the same millisecond can follow the arrival.
-                let timeline = &run.history.timeline;
+                let timeline = run.timeline;
                 let arrival_ms = timeline.find_first_uptime_ms(node, earliest_arrival_ms - 1);
                 arrival_ms.is_none_or(|arrival_ms| {
                     arrival_ms > run.closed_set_ms
-                        && run.is_correct(run.history.timeline.get_state(node, arrival_ms))
+                        && run.is_correct(run.timeline.get_state(node, arrival_ms))
                         || self.stays_alive(node, arrival_ms) && self.has_group(node, arrival_ms)
                 })
             },
@@ -171,7 +171,7 @@ fn is_timely(run: &Run, upload: &Upload) -> bool {
         return false;
     };
     let interval = upload.earliest_arrival_ms..=latest_ms;
-    let mut states = run.history.timeline.get_states(upload.node, &interval);
+    let mut states = run.timeline.get_states(upload.node, &interval);
     let get_lead_ms = || {
         let error_ms = run.find_max_admission_error_ms(upload.node, Direction::Ahead, &interval);
         error_ms.saturating_add(run.options.clock_tolerance_ms.into())
@@ -184,7 +184,7 @@ fn is_timely(run: &Run, upload: &Upload) -> bool {
 fn is_synced(run: &Run, upload: &Upload) -> bool {
     upload.latest_arrival_ms.is_some_and(|latest_ms| {
         let interval = upload.earliest_arrival_ms..=latest_ms.saturating_add(SYNC_TIMEOUT_MS);
-        let mut states = run.history.timeline.get_states(upload.node, &interval);
+        let mut states = run.timeline.get_states(upload.node, &interval);
         states
             .all(|state| state.is_running() && i64::from(state.added_delay_ms) < run.get_grace_ms())
     })
@@ -232,8 +232,8 @@ pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
 /// Outside the precondition of P7 a timely bid can be lost, but it is not the carrier that was
 /// late. That holds if a node that synced the bid still has its disk, and runs when the client asks.
 pub(super) fn check_timely_reasons(run: &Run, check: &mut Check) {
-    let timeline = &run.history.timeline;
-    for (send, answer) in &run.history.sends {
+    let timeline = run.timeline;
+    for (send, answer) in &run.sends {
         let is_witness = |upload: &Upload| {
             upload.earliest_arrival_ms < 0
                 && is_timely(run, upload)

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tally_protocol::{NodeSet, Timestamp};
 
-use super::{Check, Run};
+use super::{Check, Run, Scope};
 use crate::inventory::{RecordContent, StoredRecord};
 
 /// Returns the first of `records` at which `t` nodes have sealed one deadline.
@@ -23,15 +23,17 @@ pub(super) fn find_closing_seal<'a>(
     })
 }
 
-/// Returns the height of the block that closes the set, if some disks show one.
-pub(super) fn find_close_height(run: &Run) -> Option<u64> {
-    let records = run
-        .inventories
-        .values()
-        .flat_map(|inventory| &inventory.records);
+/// Returns the records that some disk shows to be ordered, by height.
+fn list_ordered_records<'a>(run: &Run<'a>) -> Vec<&'a StoredRecord> {
+    let records = (run.inventories.values().copied()).flat_map(|inventory| &inventory.records);
     let mut ordered: Vec<_> = records.filter(|record| record.height.is_some()).collect();
     ordered.sort_by_key(|record| record.height);
-    find_closing_seal(run, ordered)?.height
+    ordered
+}
+
+/// Returns the height of the block that closes the set, if some disks show one.
+pub(super) fn find_close_height(run: &Run) -> Option<u64> {
+    find_closing_seal(run, list_ordered_records(run))?.height
 }
 
 /// All disks have the same block at each height, under a quorum's certificate, and all receipts of
@@ -59,7 +61,7 @@ pub(super) fn check_blocks(run: &Run, check: &mut Check) {
         });
     }
     let mut roots = HashMap::new();
-    for root in run.history.roots.iter().map(|root| &root.statement) {
+    for root in run.iterate_roots() {
         check.add_case(*roots.entry(root.height).or_insert(root) == root, || {
             format!("receipts have two roots at height {}", root.height)
         });
@@ -89,7 +91,8 @@ pub(super) fn check_votes(run: &Run, check: &mut Check) {
     }
 }
 
-/// Everyone names the same result, and no receipt is from a block after the close.
+/// Everyone names the same result, every shard has sealed the final deadline, and no receipt is from a
+/// block after that seal.
 pub(super) fn check_closed_set(run: &Run, check: &mut Check) {
     let archived = run.archive.and_then(|archive| archive.result.as_ref());
     let mut summaries = Vec::from_iter(
@@ -122,14 +125,30 @@ pub(super) fn check_closed_set(run: &Run, check: &mut Check) {
             format!("{first_source} has {first:?}, but {source} has {summary:?}")
         });
     }
-    let Some(close_height) = find_close_height(run) else {
+    let Some(closing_seal) = find_closing_seal(run, list_ordered_records(run)) else {
         return;
     };
-    for height in run.history.roots.iter().map(|root| root.statement.height) {
-        check.add_case(height <= close_height, || {
-            format!(
-                "a receipt is from height {height}, but the set closed at height {close_height}"
-            )
-        });
+    for shard in run.list_logs(Scope::Shards) {
+        let mut seals = list_ordered_records(shard);
+        seals.retain(|record| record.content == closing_seal.content);
+        let close_height = find_closing_seal(shard, seals).and_then(|seal| seal.height);
+        // A quorum has committed the seals, so one of any blocking minority has them.
+        let intact_nodes = (shard.inventories.keys()).filter(|node| !shard.has_lost_data(**node));
+        if !run.shards.is_empty() && intact_nodes.count() >= shard.committee.blocking_minority() {
+            check.add_case(close_height.is_some(), || {
+                format!(
+                    "the set is closed, but {} has not sealed its deadline",
+                    shard.log
+                )
+            });
+        }
+        let Some(close_height) = close_height else {
+            continue;
+        };
+        for height in shard.iterate_roots().map(|root| root.height) {
+            check.add_case(height <= close_height, || {
+                format!("a receipt is from height {height}, but {} sealed the set at height {close_height}", shard.log)
+            });
+        }
     }
 }

@@ -12,20 +12,23 @@ mod tests;
 mod verdicts;
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tally_protocol::{CarrierIndex, Committee, ItemId, LaneIndex, NodeId, NodeSet, Reason};
+use tally_protocol::{
+    CarrierIndex, CertifiedRound, Committee, ItemId, LaneIndex, NodeId, NodeSet, OutcomeRoot,
+    Reason, VerifiedRound,
+};
 
 use self::clocks::Direction;
 pub use self::privacy::ERASURE_TIMEOUT;
 pub use self::verdicts::VERDICT_TIMEOUT;
 use crate::Promise::{self, P1, P2, P3, P4, P5, P6, P7};
 use crate::history::Answer;
-use crate::inventory::get_valid_signers;
-use crate::{Archive, History, Inventory, SendRecord, Upload};
+use crate::inventory::{LogInventory, get_valid_signers};
+use crate::{Archive, History, Inventory, LogId, SendRecord, Timeline, Upload};
 
 /// What the checks may assume about the measurement.
 #[derive(Clone, Copy, Debug)]
@@ -95,7 +98,7 @@ pub struct Statistics {
     pub share_signers: Vec<NodeId>,
     /// The nodes that served the result when the run ended.
     pub result_holders: Vec<NodeId>,
-    /// The nodes without an inventory, whose disks are unchecked.
+    /// The nodes without an inventory of some log, whose disks are unchecked.
     pub missing_inventories: Vec<NodeId>,
 }
 
@@ -115,18 +118,25 @@ impl Report {
     }
 }
 
-/// The sources, and the indexes over them that several checks use.
+/// The sources as one log sees them, and the indexes over them that several checks use.
 struct Run<'a> {
+    log: LogId,
+    /// The log's committee and faults.
     committee: &'a Committee,
+    timeline: &'a Timeline,
+    /// The sends of a shard's carriers. The control log has all.
+    sends: Vec<&'a (SendRecord, Answer)>,
+    /// In the control log of a round with several shards, their logs.
+    shards: Vec<Run<'a>>,
     history: &'a History,
-    inventories: BTreeMap<NodeId, &'a Inventory>,
+    inventories: BTreeMap<NodeId, &'a LogInventory>,
     /// The archive, if it has a result.
     archive: Option<&'a Archive>,
     /// The bids of the closed set, if they are known.
     counted_bids: Option<&'a HashSet<ItemId>>,
     options: CheckOptions,
-    /// The valid signers of each of `history.roots`.
-    root_signers: Vec<NodeSet>,
+    /// The valid signers of each of `history.roots` that the log's receipts refer to.
+    root_signers: BTreeMap<usize, NodeSet>,
     sends_by_id: HashMap<ItemId, Vec<&'a (SendRecord, Answer)>>,
     /// The carriers and lanes that have a counted bid or, without `counted_bids`, an accepted one.
     filled_slots: HashSet<(CarrierIndex, LaneIndex)>,
@@ -149,35 +159,43 @@ enum Input {
     All,
 }
 
+/// The logs to which a check applies, one after another. In a round with one shard, all are the same.
+#[derive(Clone, Copy)]
+enum Scope {
+    Control,
+    Shards,
+    AllLogs,
+}
+
 #[rustfmt::skip]
-const CHECKS: [(Promise, &str, Input, CheckFunction); 27] = [
-    (P1, "receipt_has_quorum", Input::Verdicts, receipts::check_evidence),
-    (P1, "receipted_bid_is_on_signer_disks", Input::All, receipts::check_disks),
-    (P1, "accepted_bid_is_counted", Input::Verdicts, receipts::check_accepted_bids),
-    (P1, "result_holder_has_every_bid", Input::All, receipts::check_result_holders),
-    (P2, "refusal_is_justified", Input::Verdicts, verdicts::check_refusals),
-    (P2, "refused_bid_is_not_counted", Input::Verdicts, verdicts::check_refused_bids),
-    (P2, "bid_has_one_verdict", Input::Verdicts, verdicts::check_repeated_verdicts),
-    (P2, "carrier_has_one_bid_per_lane", Input::Verdicts, verdicts::check_duplicates),
-    (P2, "late_bid_is_not_counted", Input::Verdicts, verdicts::check_late_bids),
-    (P2, "late_bid_is_refused_as_late", Input::Verdicts, verdicts::check_late_reasons),
-    (P2, "timely_bid_is_not_refused_as_late", Input::Verdicts, inclusion::check_timely_reasons),
-    (P2, "bid_is_not_dropped_silently", Input::Verdicts, verdicts::check_unknown_verdicts),
-    (P3, "nodes_have_one_log", Input::All, log::check_blocks),
-    (P3, "votes_do_not_conflict", Input::All, log::check_votes),
-    (P3, "round_has_one_closed_set", Input::All, log::check_closed_set),
-    (P3, "set_closes_after_the_grace_period", Input::Verdicts, privacy::check_close_time),
-    (P3, "shares_follow_the_close", Input::All, privacy::check_share_order),
-    (P3, "shares_are_for_the_closed_set", Input::All, privacy::check_share_totals),
-    (P3, "secrets_are_erased", Input::All, privacy::check_erasure),
-    (P4, "archive_passes_the_audit", Input::All, result::check_audit),
-    (P5, "result_equals_the_plaintext", Input::All, result::check_curves),
-    (P5, "quorum_finishes_the_round", Input::All, result::check_liveness),
-    (P5, "set_closes_with_a_quorum", Input::Verdicts, outages::check_close_quorum),
-    (P5, "outage_holds_the_result", Input::Verdicts, outages::check_hold),
-    (P5, "claim_period_has_a_quorum", Input::Verdicts, outages::check_claim_period),
-    (P6, "counted_bid_is_valid", Input::Verdicts, verdicts::check_validity),
-    (P7, "admitted_bid_is_counted", Input::Verdicts, inclusion::check_timely_bids),
+const CHECKS: [(Promise, &str, Input, Scope, CheckFunction); 27] = [
+    (P1, "receipt_has_quorum", Input::Verdicts, Scope::Shards, receipts::check_evidence),
+    (P1, "receipted_bid_is_on_signer_disks", Input::All, Scope::Shards, receipts::check_disks),
+    (P1, "accepted_bid_is_counted", Input::Verdicts, Scope::Shards, receipts::check_accepted_bids),
+    (P1, "result_holder_has_every_bid", Input::All, Scope::Shards, receipts::check_result_holders),
+    (P2, "refusal_is_justified", Input::Verdicts, Scope::Shards, verdicts::check_refusals),
+    (P2, "refused_bid_is_not_counted", Input::Verdicts, Scope::Shards, verdicts::check_refused_bids),
+    (P2, "bid_has_one_verdict", Input::Verdicts, Scope::Shards, verdicts::check_repeated_verdicts),
+    (P2, "carrier_has_one_bid_per_lane", Input::Verdicts, Scope::Shards, verdicts::check_duplicates),
+    (P2, "late_bid_is_not_counted", Input::Verdicts, Scope::Shards, verdicts::check_late_bids),
+    (P2, "late_bid_is_refused_as_late", Input::Verdicts, Scope::Shards, verdicts::check_late_reasons),
+    (P2, "timely_bid_is_not_refused_as_late", Input::Verdicts, Scope::Shards, inclusion::check_timely_reasons),
+    (P2, "bid_is_not_dropped_silently", Input::Verdicts, Scope::Shards, verdicts::check_unknown_verdicts),
+    (P3, "nodes_have_one_log", Input::All, Scope::AllLogs, log::check_blocks),
+    (P3, "votes_do_not_conflict", Input::All, Scope::AllLogs, log::check_votes),
+    (P3, "round_has_one_closed_set", Input::All, Scope::Control, log::check_closed_set),
+    (P3, "set_closes_after_the_grace_period", Input::Verdicts, Scope::Shards, privacy::check_close_time),
+    (P3, "shares_follow_the_close", Input::All, Scope::Control, privacy::check_share_order),
+    (P3, "shares_are_for_the_closed_set", Input::All, Scope::Control, privacy::check_share_totals),
+    (P3, "secrets_are_erased", Input::All, Scope::Control, privacy::check_erasure),
+    (P4, "archive_passes_the_audit", Input::All, Scope::Control, result::check_audit),
+    (P5, "result_equals_the_plaintext", Input::All, Scope::Control, result::check_curves),
+    (P5, "quorum_finishes_the_round", Input::All, Scope::Control, result::check_liveness),
+    (P5, "set_closes_with_a_quorum", Input::Verdicts, Scope::AllLogs, outages::check_close_quorum),
+    (P5, "outage_holds_the_result", Input::Verdicts, Scope::Control, outages::check_hold),
+    (P5, "claim_period_has_a_quorum", Input::Verdicts, Scope::Shards, outages::check_claim_period),
+    (P6, "counted_bid_is_valid", Input::Verdicts, Scope::Control, verdicts::check_validity),
+    (P7, "admitted_bid_is_counted", Input::Verdicts, Scope::Shards, inclusion::check_timely_bids),
 ];
 
 /// Checks every promise. `archive` is `None` if the round published no result.
@@ -196,13 +214,28 @@ pub fn check_promises(
     );
     let archive = archive.filter(|archive| archive.result.is_some());
     let counted_bids = archive.map(|archive| &archive.counted_bids);
-    let mut run = Run {
-        archive,
-        ..Run::new(committee, history, counted_bids, options)
-    };
-    inventories
-        .iter()
-        .try_for_each(|inventory| run.add_inventory(inventory))?;
+    let round = verify_round(committee, history)?;
+    ensure!(
+        round.is_some() || !history.has_shard_logs(),
+        "the history has {} shards, but not the round's keys",
+        history.manifest.shard_count
+    );
+    let mut run = Run::new(committee, round.as_ref(), history, counted_bids, options);
+    run.archive = archive;
+    run.shards
+        .iter_mut()
+        .for_each(|shard| shard.archive = archive);
+    // A machine that has stored nothing of the round cannot tell which logs it runs.
+    let logs = inventories.iter().flat_map(|inventory| &inventory.logs);
+    let (empty_logs, logs): (Vec<_>, Vec<_>) =
+        logs.partition(|log| history.has_shard_logs() && log.is_empty());
+    logs.into_iter()
+        .try_for_each(|log| run.add_inventory(log))?;
+    for log in empty_logs {
+        if log.committee != history.committee || !run.inventories.contains_key(&log.node) {
+            run.add_inventory(log)?;
+        }
+    }
     Ok(Report {
         checks: run.apply_checks(|_| true),
         statistics: run.get_statistics(),
@@ -217,29 +250,90 @@ pub fn check_verdicts(
     counted_bids: Option<&HashSet<ItemId>>,
     options: CheckOptions,
 ) -> Vec<Check> {
-    Run::new(committee, history, counted_bids, options)
+    // Without valid keys, no evidence of a shard is valid.
+    let round = verify_round(committee, history).ok().flatten();
+    Run::new(committee, round.as_ref(), history, counted_bids, options)
         .apply_checks(|input| input == Input::Verdicts)
 }
 
+/// Returns the round of `history`, if that has its keys.
+fn verify_round(committee: &Committee, history: &History) -> Result<Option<VerifiedRound>> {
+    let verify_keys = |keys| {
+        let manifest = history.manifest.clone();
+        VerifiedRound::new(committee, CertifiedRound { manifest, keys })
+    };
+    let round = history.keys.clone().map(verify_keys).transpose();
+    round.context("the history's keys are invalid")
+}
+
 impl<'a> Run<'a> {
+    /// Returns the control log's view, with those of the shards.
     fn new(
         committee: &'a Committee,
+        round: Option<&'a VerifiedRound>,
         history: &'a History,
         counted_bids: Option<&'a HashSet<ItemId>>,
         options: CheckOptions,
     ) -> Self {
-        let get_signers = |root: &std::sync::Arc<tally_protocol::Certificate<_>>| {
-            get_valid_signers(committee, &root.statement, &root.signatures)
+        let create_run = |log: LogId, sends| {
+            let committee = match (log, round) {
+                (LogId::Shard(shard), Some(round)) => round.get_shard_committee(shard),
+                _ => committee,
+            };
+            Self::for_log(log, committee, sends, history, counted_bids, options)
+        };
+        let mut run = create_run(LogId::Control, history.sends.iter().collect());
+        if history.has_shard_logs() {
+            let logs = LogId::list_submission_logs(history.manifest.shard_count);
+            let mut sends = BTreeMap::from_iter(logs.into_iter().map(|log| (log, Vec::new())));
+            for entry @ (send, _) in &history.sends {
+                sends
+                    .entry(history.get_carrier_log(send.carrier))
+                    .or_default()
+                    .push(entry);
+            }
+            run.shards = (sends.into_iter().map(|(log, sends)| create_run(log, sends))).collect();
+        }
+        run
+    }
+
+    fn for_log(
+        log: LogId,
+        committee: &'a Committee,
+        sends: Vec<&'a (SendRecord, Answer)>,
+        history: &'a History,
+        counted_bids: Option<&'a HashSet<ItemId>>,
+        options: CheckOptions,
+    ) -> Self {
+        let root_indices: BTreeSet<_> = match log {
+            LogId::Control if history.has_shard_logs() => BTreeSet::new(),
+            LogId::Control => (0..history.roots.len()).collect(),
+            LogId::Shard(_) => (sends
+                .iter()
+                .flat_map(|(_, answer)| answer.iterate_receipts()))
+            .map(|receipt| receipt.root_index)
+            .collect(),
+        };
+        let find_signers = |index: usize| {
+            let root = &history.roots[index];
+            (
+                index,
+                get_valid_signers(committee, &root.statement, &root.signatures),
+            )
         };
         let mut run = Self {
+            log,
             committee,
+            timeline: history.get_timeline(log),
+            shards: Vec::new(),
             history,
             inventories: BTreeMap::new(),
             archive: None,
             counted_bids,
             options,
-            root_signers: history.roots.iter().map(get_signers).collect(),
-            sends_by_id: HashMap::with_capacity(history.sends.len()),
+            root_signers: root_indices.into_iter().map(find_signers).collect(),
+            sends_by_id: HashMap::with_capacity(sends.len()),
+            sends: Vec::new(),
             filled_slots: HashSet::new(),
             closed_set_ms: history.end_ms,
             admission_errors_ms: RefCell::default(),
@@ -248,7 +342,7 @@ impl<'a> Run<'a> {
             .list_closed_set_times_ms()
             .min()
             .unwrap_or(history.end_ms);
-        for entry @ (send, answer) in &history.sends {
+        for entry @ (send, answer) in sends.iter().copied() {
             run.sends_by_id
                 .entry(send.id)
                 .or_insert_with(|| Vec::with_capacity(1))
@@ -257,27 +351,40 @@ impl<'a> Run<'a> {
                 run.filled_slots.insert((send.carrier, send.lane));
             }
         }
-        run
+        Self { sends, ..run }
     }
 
-    fn add_inventory(&mut self, inventory: &'a Inventory) -> Result<()> {
-        let (node, history) = (inventory.node, self.history);
+    fn add_inventory(&mut self, inventory: &'a LogInventory) -> Result<()> {
+        let mut shards = self.shards.iter_mut();
+        if let Some(shard) = shards.find(|shard| *shard.committee.id() == inventory.committee) {
+            return shard.add_inventory(inventory);
+        }
+        let node = inventory.node;
         ensure!(
-            (inventory.committee, inventory.round) == (history.committee, history.round),
+            (inventory.committee, inventory.round) == (*self.committee.id(), self.history.round),
             "the inventory of node {node} is of another committee or round than the history"
         );
         ensure!(
             self.inventories.insert(node, inventory).is_none(),
-            "node {node} has two inventories"
+            "node {node} has two inventories of {}",
+            self.log
         );
         Ok(())
+    }
+
+    fn list_logs(&self, scope: Scope) -> Vec<&Self> {
+        match scope {
+            Scope::Shards if !self.shards.is_empty() => self.shards.iter().collect(),
+            Scope::Control | Scope::Shards => vec![self],
+            Scope::AllLogs => [self].into_iter().chain(&self.shards).collect(),
+        }
     }
 
     fn apply_checks(&self, is_available: impl Fn(Input) -> bool) -> Vec<Check> {
         let entries = CHECKS
             .into_iter()
-            .filter(|(_, _, input, _)| is_available(*input));
-        let apply_check = |(promise, name, _, function): (_, _, _, CheckFunction)| {
+            .filter(|(_, _, input, ..)| is_available(*input));
+        let apply_check = |(promise, name, _, scope, function): (_, _, _, _, CheckFunction)| {
             let mut check = Check {
                 promise,
                 name,
@@ -286,10 +393,26 @@ impl<'a> Run<'a> {
                 examples: Vec::new(),
                 max_example_count: self.options.max_example_count,
             };
-            function(self, &mut check);
+            for run in self.list_logs(scope) {
+                let example_count = check.examples.len();
+                function(run, &mut check);
+                if run.log != LogId::Control {
+                    for example in &mut check.examples[example_count..] {
+                        *example = format!("in {}, {example}", run.log);
+                    }
+                }
+            }
             check
         };
         entries.map(apply_check).collect()
+    }
+
+    /// Iterates over the roots of the log's receipts.
+    fn iterate_roots(&self) -> impl Iterator<Item = &'a OutcomeRoot> {
+        let roots = &self.history.roots;
+        self.root_signers
+            .keys()
+            .map(|index| &roots[*index].statement)
     }
 
     fn is_counted(&self, send: &SendRecord) -> bool {
@@ -320,10 +443,9 @@ impl<'a> Run<'a> {
 
     /// Returns whether `node` is connected to a quorum throughout `interval`.
     fn is_in_quorum(&self, node: NodeId, interval: &RangeInclusive<i64>) -> bool {
-        let nodes =
-            self.history
-                .timeline
-                .find_connected_nodes(node, self.committee.nodes(), interval);
+        let nodes = self
+            .timeline
+            .find_connected_nodes(node, self.committee.nodes(), interval);
         nodes.len() >= self.committee.threshold()
     }
 
@@ -345,15 +467,12 @@ impl<'a> Run<'a> {
 
     /// Iterates over one send per bid, in the order of the history.
     fn get_bids(&self) -> impl Iterator<Item = &'a SendRecord> {
-        let sends = self.history.sends.iter().map(|(send, _)| send);
+        let sends = self.sends.iter().copied().map(|(send, _)| send);
         sends.filter(|send| std::ptr::eq(&self.sends_by_id[&send.id][0].0, *send))
     }
 
     fn has_lost_data(&self, node: NodeId) -> bool {
-        !self
-            .history
-            .timeline
-            .keeps_data(node, &(i64::MIN..=i64::MAX))
+        !self.timeline.keeps_data(node, &(i64::MIN..=i64::MAX))
     }
 
     fn get_grace_ms(&self) -> i64 {
@@ -388,11 +507,9 @@ impl<'a> Run<'a> {
             .map(|(record, _)| record.signer)
             .collect();
 
-        let missing = self
-            .committee
-            .nodes()
-            .iter()
-            .filter(|node| !self.inventories.contains_key(node));
+        let missing = self.committee.nodes().iter().filter(|node| {
+            (self.list_logs(Scope::AllLogs).iter()).any(|run| !run.inventories.contains_key(node))
+        });
         Statistics {
             counted_bid_count: self.counted_bids.map_or(0, HashSet::len),
             close_to_result_ms: self.history.result.map(|(time_ms, _)| time_ms),

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use tally_protocol::NodeId;
 
-use super::{Check, Run};
+use super::{Check, Run, Scope};
 use crate::timeline::Period;
 
 /// How long nodes may take to notice an outage.
@@ -66,7 +66,7 @@ impl Run<'_> {
     fn measure_quorum_time_ms(&self, interval: &RangeInclusive<i64>) -> i64 {
         let (mut total_ms, mut undetected_until_ms) = (0, i64::MIN);
         let mut fresh_until_ms = HashMap::new();
-        for (times, period) in self.history.timeline.list_periods() {
+        for (times, period) in self.timeline.list_periods() {
             if self.has_quorum(period) {
                 undetected_until_ms = times.end().saturating_add(DETECTION_TIMEOUT_MS);
                 // On a link with jitter, a heartbeat stays fresh for two round trips longer.
@@ -92,7 +92,7 @@ impl Run<'_> {
     /// Returns whether `node` is correct and could certainly not take bids, at the close or for a
     /// long time between `start_ms` and the close.
     fn had_outage(&self, node: NodeId, start_ms: i64) -> bool {
-        let (timeline, grace_ms) = (&self.history.timeline, self.get_grace_ms());
+        let (timeline, grace_ms) = (self.timeline, self.get_grace_ms());
         let is_out = |period: &Period| {
             self.count_audible_nodes(period, node) < self.committee.blocking_minority()
         };
@@ -114,14 +114,14 @@ impl Run<'_> {
 pub(super) fn check_close_quorum(run: &Run, check: &mut Check) {
     if let Some(end_ms) = run.list_closed_set_times_ms().min() {
         let interval = end_ms.min(-i64::from(run.options.clock_tolerance_ms))..=end_ms;
-        let mut periods = run.history.timeline.get_periods(&interval);
+        let mut periods = run.timeline.get_periods(&interval);
         check.add_case(periods.any(|period| run.has_quorum(period)), || {
             format!("the set was closed at {end_ms} ms, with no quorum since the close")
         });
     }
 }
 
-/// It applies if a node has shown a hold, or if no weak quorum can have been free of an outage.
+/// It applies if a node has shown a hold, or if in some shard no weak quorum can have been free of an outage.
 pub(super) fn check_hold(run: &Run, check: &mut Check) {
     let (history, committee) = (run.history, run.committee);
     let start_ms = history
@@ -131,12 +131,14 @@ pub(super) fn check_hold(run: &Run, check: &mut Check) {
         .min()
         .max(history.extension_ms)
         .unwrap_or(0);
-    let able_count = committee
-        .nodes()
-        .iter()
-        .filter(|node| !run.had_outage(*node, start_ms))
-        .count();
-    if (history.hold_ms.is_some() || able_count < committee.weak_quorum())
+    let had_outage = |shard: &Run| {
+        let nodes = committee.nodes().iter();
+        nodes
+            .filter(|node| !shard.had_outage(*node, start_ms))
+            .count()
+            < committee.weak_quorum()
+    };
+    if (history.hold_ms.is_some() || run.list_logs(Scope::Shards).into_iter().any(had_outage))
         && history.manifest.outage_hold_ms > 0
         && run.list_closed_set_times_ms().next().is_some()
         && history

@@ -2,7 +2,7 @@
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::{Check, Run};
+use super::{Check, Run, Scope};
 use crate::LaneBounds;
 
 /// How long a connected quorum of key share holders may take to finish, after the close and any hold.
@@ -63,14 +63,19 @@ pub(super) fn check_liveness(run: &Run, check: &mut Check) {
             .saturating_sub_unsigned(history.manifest.outage_hold_ms),
         history.end_ms,
     );
-    let has_keys = |node: &NodeId| !history.timeline.get_state(*node, end_ms).has_lost_keys;
-    let holders: NodeSet = run.committee.nodes().iter().filter(has_keys).collect();
-    let had_quorum = holders.iter().any(|node| {
-        let group = history
-            .timeline
-            .find_connected_nodes(node, holders, &(start_ms..=end_ms));
-        start_ms >= 0 && group.len() >= run.committee.threshold()
-    });
+    let has_quorum = |Run {
+                          timeline,
+                          committee,
+                          ..
+                      }: &Run| {
+        let has_keys = |node: &NodeId| !timeline.get_state(*node, end_ms).has_lost_keys;
+        let holders: NodeSet = committee.nodes().iter().filter(has_keys).collect();
+        holders.iter().any(|node| {
+            let group = timeline.find_connected_nodes(node, holders, &(start_ms..=end_ms));
+            group.len() >= committee.threshold()
+        })
+    };
+    let had_quorum = start_ms >= 0 && run.list_logs(Scope::AllLogs).into_iter().all(has_quorum);
     if had_quorum || history.result.is_some() {
         check.add_case(history.result.is_some(), || {
             format!("a quorum was connected from {start_ms} to {end_ms} ms, but there is no result")

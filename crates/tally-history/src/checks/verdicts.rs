@@ -1,5 +1,6 @@
 //! P2 and P6: late, duplicate and invalid bids are refused with the true reason, and never counted.
 
+use std::cell::OnceCell;
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use super::clocks::Direction;
 use super::receipts::is_certified;
 use super::{Check, Run, describe_send};
 use crate::history::Answer;
-use crate::{History, SendRecord, Upload};
+use crate::{History, LogId, SendRecord, Upload};
 
 /// How long after the result a client that keeps asking must have a verdict.
 pub const VERDICT_TIMEOUT: Duration = Duration::from_secs(12);
@@ -39,14 +40,14 @@ fn supports_reason(refusal: &Refusal, send: &SendRecord, reason: Reason) -> bool
 
 pub(super) fn check_refusals(run: &Run, check: &mut Check) {
     let refusals = &run.history.refusals;
-    let are_authentic: Vec<_> = refusals
-        .iter()
-        .map(|refusal| {
+    let verdicts = vec![OnceCell::new(); refusals.len()];
+    let is_authentic = |index: usize| {
+        let refusal = &refusals[index];
+        *verdicts[index].get_or_init(|| {
             refusal.statement.round == run.history.round && refusal.verify(run.committee).is_ok()
         })
-        .collect();
+    };
     let unknown_slots: HashSet<_> = run
-        .history
         .sends
         .iter()
         .filter(|(_, answer)| run.counted_bids.is_none() && matches!(answer, Answer::Unknown))
@@ -55,7 +56,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
     let may_be_duplicate = |send: &SendRecord| {
         run.is_slot_filled(send) || unknown_slots.contains(&(send.carrier, send.lane))
     };
-    for (send, answer) in &run.history.sends {
+    for (send, answer) in &run.sends {
         let Some(reason) = answer.get_reason() else {
             continue;
         };
@@ -87,7 +88,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             (Answer::Refusals(_, indices), reason) => {
                 let valid = indices
                     .iter()
-                    .filter(|index| are_authentic[**index])
+                    .filter(|index| is_authentic(**index))
                     .map(|index| &refusals[*index]);
                 let matching =
                     valid.filter(|refusal| supports_reason(&refusal.statement, send, reason));
@@ -109,12 +110,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
 }
 
 pub(super) fn check_refused_bids(run: &Run, check: &mut Check) {
-    for (send, answer) in run
-        .history
-        .sends
-        .iter()
-        .filter(|_| run.counted_bids.is_some())
-    {
+    for (send, answer) in run.sends.iter().filter(|_| run.counted_bids.is_some()) {
         let Some(reason) = answer.get_reason() else {
             continue;
         };
@@ -145,7 +141,6 @@ fn are_consistent<P: Copy + Eq>(
 pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
     let mut verdicts = HashMap::<_, Vec<_>>::new();
     for (send, answer) in run
-        .history
         .sends
         .iter()
         .filter(|(_, answer)| !matches!(answer, Answer::Unknown))
@@ -246,14 +241,14 @@ pub(super) fn check_late_reasons(run: &Run, check: &mut Check) {
 }
 
 impl History {
-    /// Returns whether a client that asks from `start_ms` to `end_ms` must get a verdict: for its
+    /// Returns whether a client that asks the nodes of `log` from `start_ms` to `end_ms` must get a verdict: for its
     /// last [`VERDICT_TIMEOUT`] there was a result, and no fault started or ended.
-    pub fn is_verdict_due(&self, start_ms: i64, end_ms: i64) -> bool {
+    pub fn is_verdict_due(&self, log: LogId, start_ms: i64, end_ms: i64) -> bool {
         let quiet_start_ms = end_ms.saturating_sub(VERDICT_TIMEOUT.as_millis() as i64);
         self.result
             .is_some_and(|(result_ms, _)| result_ms.max(start_ms) <= quiet_start_ms)
             && self
-                .timeline
+                .get_timeline(log)
                 .get_periods(&(quiet_start_ms..=end_ms.saturating_sub(1)))
                 .count()
                 == 1
@@ -270,23 +265,26 @@ impl History {
     ) -> bool {
         let nodes = committee.nodes();
         let decided_at_ms = decided_at_ms.max(self.last_api_stall_ms.unwrap_or(i64::MIN));
-        self.timeline.list_periods().any(|(times, period)| {
-            let start_ms = decided_at_ms.max(send.sent_at_ms).max(*times.start());
-            let duration_ms = send.ended_at_ms.min(*times.end()).saturating_sub(start_ms);
-            let has_quorum = |node| {
-                let peers = nodes
-                    .iter()
-                    .filter(|peer| period.are_connected(node, *peer));
-                peers.count() >= committee.threshold()
-            };
-            let get_wait = |node| match period.get_state(node).is_running() {
-                _ if reason != Some(Reason::Late) || has_quorum(node) => Duration::ZERO,
-                true => CUT_OFF_ENTRY_NODE_TIMEOUT,
-                false => STOPPED_ENTRY_NODE_TIMEOUT,
-            };
-            let timeout = VERDICT_TIMEOUT + nodes.iter().map(get_wait).max().unwrap_or_default();
-            duration_ms > timeout.as_millis() as i64 && nodes.iter().any(has_quorum)
-        })
+        self.get_timeline(self.get_carrier_log(send.carrier))
+            .list_periods()
+            .any(|(times, period)| {
+                let start_ms = decided_at_ms.max(send.sent_at_ms).max(*times.start());
+                let duration_ms = send.ended_at_ms.min(*times.end()).saturating_sub(start_ms);
+                let has_quorum = |node| {
+                    let peers = nodes
+                        .iter()
+                        .filter(|peer| period.are_connected(node, *peer));
+                    peers.count() >= committee.threshold()
+                };
+                let get_wait = |node| match period.get_state(node).is_running() {
+                    _ if reason != Some(Reason::Late) || has_quorum(node) => Duration::ZERO,
+                    true => CUT_OFF_ENTRY_NODE_TIMEOUT,
+                    false => STOPPED_ENTRY_NODE_TIMEOUT,
+                };
+                let timeout =
+                    VERDICT_TIMEOUT + nodes.iter().map(get_wait).max().unwrap_or_default();
+                duration_ms > timeout.as_millis() as i64 && nodes.iter().any(has_quorum)
+            })
     }
 }
 
@@ -301,9 +299,10 @@ pub(super) fn check_unknown_verdicts(run: &Run, check: &mut Check) {
         let mut nodes = run.committee.nodes().iter();
         nodes.any(|node| run.is_in_quorum(node, &(start_ms..=send.ended_at_ms)))
     };
-    for (send, answer) in &history.sends {
+    for (send, answer) in &run.sends {
         let is_dropped = matches!(answer, Answer::Unknown)
-            && (had_quorum(send) || history.is_verdict_due(send.sent_at_ms, send.ended_at_ms));
+            && (had_quorum(send)
+                || history.is_verdict_due(run.log, send.sent_at_ms, send.ended_at_ms));
         let is_overdue =
             history.is_verdict_overdue(run.committee, send, answer.get_reason(), result_ms);
         check.add_case(!is_dropped && !is_overdue, || {
@@ -327,12 +326,7 @@ pub(super) fn check_validity(run: &Run, check: &mut Check) {
             format!("counted bid {id:.12} is invalid, or no history has it")
         });
     }
-    for (send, answer) in run
-        .history
-        .sends
-        .iter()
-        .filter(|(send, _)| send.defect.is_some())
-    {
+    for (send, answer) in run.sends.iter().filter(|(send, _)| send.defect.is_some()) {
         check.add_case(!answer.is_accepted(), || {
             format!("{} is invalid but accepted", describe_send(send))
         });

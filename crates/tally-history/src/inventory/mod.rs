@@ -1,22 +1,23 @@
-//! The summary of what one node's directories hold of one round. It contains no secret.
+//! The summary of what one process's directories hold of one round. It contains no secret.
 
 mod disk;
 mod filter;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::io;
-use std::path::Path;
+use std::io::{self, BufRead};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
-    Certificate, Committee, Digest, ItemKind, Motion, NodeId, NodeSet, Record, RecordBody,
-    ResultSummary, RoundId, Signature, Signed, Statement, Timestamp,
+    Certificate, Committee, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record,
+    RecordBody, ResultSummary, RoundId, ShardIndex, Signature, Signed, Statement, Timestamp,
+    VerifiedRound,
 };
 use tally_replica::{ArchivePlan, Block, Commit, ConsensusMessage, Vote, VoteKind};
 
 pub(crate) use self::filter::BidFilter;
-use crate::file::{Magic, read_value, write_value};
+use crate::file::{Magic, read_file, write_file};
 use crate::shares::ShareSummary;
 
 const MAGIC: Magic = *b"TALLYIN\x01";
@@ -85,9 +86,17 @@ impl BorshDeserialize for Attempt {
     }
 }
 
-/// What one node stores of one round.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// What one process stores of one round.
+#[derive(Clone, Debug)]
 pub struct Inventory {
+    /// It is not empty.
+    pub(crate) logs: Vec<LogInventory>,
+}
+
+/// What one node stores of one log.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogInventory {
+    /// The id of the log's committee, which tells a round's logs apart.
     pub(crate) committee: Digest,
     pub(crate) round: RoundId,
     pub(crate) node: NodeId,
@@ -122,7 +131,7 @@ pub(crate) fn get_valid_signers(
 }
 
 impl Inventory {
-    /// Reads the directories of `node`, without changing them. The node should not be running.
+    /// Reads the directories of one process of `node`, with those of its shards, without changing them. The node should not be running.
     pub fn take(
         committee: &Committee,
         round: RoundId,
@@ -141,9 +150,72 @@ impl Inventory {
                 directory.display()
             );
         }
-        let [keys, data] =
-            [key_directory, data_directory].map(|d| d.join(format!("round-{round}")));
+        let list_directories = |prefix: &str| {
+            [key_directory, data_directory].map(|d| d.join(format!("{prefix}round-{round}")))
+        };
+        let mut logs = Vec::new();
+        for shard in (0..Manifest::MAX_SHARDS).map(ShardIndex) {
+            let directories = list_directories(&format!("shard-{shard}/"));
+            let plans = disk::read_values::<ArchivePlan>(&directories[1].join("archive-plan"))?;
+            if let Some(certified) = plans.into_iter().find_map(|plan| plan.round) {
+                let verified = VerifiedRound::new(committee, certified)?;
+                ensure!(
+                    verified.list_shards().any(|other| other == shard),
+                    "{} has a round without shard {shard}",
+                    directories[1].display()
+                );
+                logs.push(LogInventory::take(
+                    verified.get_shard_committee(shard),
+                    round,
+                    node,
+                    directories,
+                )?);
+            }
+        }
+        // A firm's further machines have no control log.
+        let directories = list_directories("");
+        if logs.is_empty() || directories.iter().any(|directory| directory.exists()) {
+            logs.insert(0, LogInventory::take(committee, round, node, directories)?);
+        }
+        Ok(Self { logs })
+    }
 
+    /// The node.
+    pub fn node(&self) -> NodeId {
+        self.logs[0].node
+    }
+
+    /// Writes the inventory to `path`.
+    pub fn write(&self, path: &Path) -> Result<()> {
+        write_file(path, MAGIC, |output| {
+            self.logs.iter().try_for_each(|log| log.serialize(output))
+        })
+    }
+
+    /// Reads the inventory at `path`.
+    pub fn read(path: &Path) -> Result<Self> {
+        read_file(path, MAGIC, |input| {
+            let mut logs = Vec::new();
+            while logs.is_empty() || !input.fill_buf()?.is_empty() {
+                logs.push(LogInventory::deserialize_reader(input)?);
+            }
+            Ok(Self { logs })
+        })
+    }
+}
+
+impl LogInventory {
+    /// Whether it has no batch and no block.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.blocks.is_empty() && !self.has_secrets
+    }
+
+    fn take(
+        committee: &Committee,
+        round: RoundId,
+        node: NodeId,
+        [keys, data]: [PathBuf; 2],
+    ) -> Result<Self> {
         let (mut bids, mut records, mut batch_ids) = (HashSet::new(), Vec::new(), HashSet::new());
         for path in disk::list_files(&data, "batches")? {
             for batch in disk::read_batches(&path)? {
@@ -296,20 +368,5 @@ impl Inventory {
                 height,
             });
         }
-    }
-
-    /// The node.
-    pub fn node(&self) -> NodeId {
-        self.node
-    }
-
-    /// Writes the inventory to `path`.
-    pub fn write(&self, path: &Path) -> Result<()> {
-        write_value(path, MAGIC, self)
-    }
-
-    /// Reads the inventory at `path`.
-    pub fn read(path: &Path) -> Result<Self> {
-        read_value(path, MAGIC)
     }
 }

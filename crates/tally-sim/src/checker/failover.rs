@@ -59,7 +59,10 @@ impl Checker<'_> {
     /// Returns whether the faults are constant before the close, no data is lost after the start of
     /// `send`, and a blocking minority of nodes without faults of their own is connected around the close.
     fn has_steady_group(&self, history: &History, send: &SendRecord) -> bool {
-        let (timeline, nodes) = (&history.timeline, self.scenario.nodes());
+        let (timeline, nodes) = (
+            history.get_timeline(history.get_carrier_log(send.carrier)),
+            self.scenario.nodes(),
+        );
         let grace_ms = i64::from(self.scenario.grace_ms);
         let closed_set_ms = history.closed_set_ms.unwrap_or(history.end_ms);
         let interval = -FAILOVER_TIMEOUT_MS..=closed_set_ms.min(3 * grace_ms);

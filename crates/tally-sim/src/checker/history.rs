@@ -15,7 +15,7 @@ use tally_protocol::{CarrierIndex, ItemKind, Manifest, Reason, RoundId};
 use super::coverage::Coverage;
 use super::{Checker, require};
 use crate::carriers::SentSubmission;
-use crate::fixture::{get_round_index, to_milliseconds, to_simulated_time};
+use crate::fixture::{get_carrier_key, get_round_index, to_milliseconds, to_simulated_time};
 use crate::topology::HostId;
 use crate::{Fault, Milestone, Promise, Report, Violation};
 
@@ -175,9 +175,20 @@ impl Checker<'_> {
             .get_milestone_time(round, Milestone::Result)
             .zip(record.result.as_ref());
         let mut history = History::new(&self.committee, round, manifest);
-        history.timeline = self.timelines[&LogId::Control]
-            .clone()
-            .with_origin(-self.to_history_time(round, Duration::ZERO));
+        let origin_ms = -self.to_history_time(round, Duration::ZERO);
+        for log in LogId::list_all(self.scenario.get_shard_count(round)) {
+            let timeline = self.timelines[&log].clone().with_origin(origin_ms);
+            match log {
+                LogId::Control => history.timeline = timeline,
+                LogId::Shard(_) => history.shard_timelines.push(timeline),
+            }
+        }
+        if let Some(verified) = &record.round {
+            history.set_round(verified);
+            let unlisted_key =
+                get_carrier_key(verified.manifest().carriers.len() as u32).public_key();
+            history.unlisted_carrier_shard = verified.get_carrier_shard(&unlisted_key);
+        }
         history.result = result.map(|(time, result)| {
             (
                 self.to_history_time(round, time),
@@ -222,7 +233,11 @@ impl Checker<'_> {
         require!(
             Promise::P2,
             self.get_round(round).checkpoint.is_none()
-                && !history.is_verdict_due(start_ms, send.ended_at_ms),
+                && !history.is_verdict_due(
+                    history.get_carrier_log(send.carrier),
+                    start_ms,
+                    send.ended_at_ms
+                ),
             "a client gets no verdict on {send:?}"
         );
         Ok(())

@@ -1,6 +1,7 @@
 //! A consistent run of a 3-of-4 committee passes, and one change to it fails each check.
 
 mod faults;
+mod shards;
 
 use std::sync::Arc;
 
@@ -11,7 +12,7 @@ use tally_replica::VoteKind;
 
 use super::{CHECKS, CheckOptions, check_promises};
 use crate::history::Answer;
-use crate::inventory::{BidFilter, RecordContent, StoredRecord};
+use crate::inventory::{BidFilter, LogInventory, RecordContent, StoredRecord};
 use crate::shares::ShareSummary;
 use crate::{Archive, History, Inventory, SendRecord, Upload};
 
@@ -26,7 +27,7 @@ const RESEND: usize = 7;
 struct Fixture {
     committee: Committee,
     history: History,
-    inventories: Vec<Inventory>,
+    inventories: Vec<LogInventory>,
     archive: Option<Archive>,
 }
 
@@ -190,7 +191,7 @@ fn create_history(committee: &Committee) -> History {
     history
 }
 
-fn create_inventory(committee: &Committee, number: u8, result: ResultSummary) -> Inventory {
+fn create_inventory(committee: &Committee, number: u8, result: ResultSummary) -> LogInventory {
     let create_record = |signer, height: u8, content| StoredRecord {
         id: [signer, height, 0, 0, 0, 0, 0, 0],
         signer: NodeId(signer),
@@ -203,7 +204,7 @@ fn create_inventory(committee: &Committee, number: u8, result: ResultSummary) ->
         11,
         RecordContent::Shares(create_shares(number, &[7])),
     );
-    Inventory {
+    LogInventory {
         committee: *committee.id(),
         round: ROUND,
         node: NodeId(number),
@@ -281,7 +282,9 @@ impl Fixture {
         let report = check_promises(
             &self.committee,
             &self.history,
-            &self.inventories,
+            &[Inventory {
+                logs: self.inventories.clone(),
+            }],
             archive,
             options,
         );
@@ -456,7 +459,7 @@ fn consistent_run_passes_and_every_check_applies() {
     let report = check_promises(
         &committee,
         &history,
-        &inventories,
+        &[Inventory { logs: inventories }],
         archive.as_ref(),
         CheckOptions::default(),
     );
@@ -471,7 +474,7 @@ fn consistent_run_passes_and_every_check_applies() {
 
 #[test]
 fn every_check_can_fail() {
-    for (_, name, _, _) in CHECKS {
+    for (_, name, ..) in CHECKS {
         assert!(
             VIOLATIONS.iter().any(|(expected, _)| *expected == name),
             "{name} has no violation"
