@@ -8,7 +8,7 @@ use tally_protocol::{
 use super::*;
 use crate::conditions::Conditions;
 use crate::replay::RoundOptions;
-use crate::run::{CrowdRecord, RowAnswer, RowOutcome, RunRecord, Shard};
+use crate::run::{CrowdRecord, RowAnswer, RowOutcome, RunRecord, Generator};
 use crate::timeline::{Liveness, Timeline};
 use crate::workload::tests::read_bids;
 use crate::workload::{NodeAction, Workload};
@@ -89,7 +89,7 @@ impl Fixture {
             committee: create_committee(),
             record: RunRecord {
                 close_time: Timestamp(CLOSE_TIME_MS as u64),
-                shard: Shard::WHOLE,
+                generator: Generator::WHOLE,
                 clock_skew_ms: 0,
                 max_rtt_ms: 80,
                 key_generation_ms: 0.0,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use super::output::{clear_output_directory, finish_run, read_record, read_run};
-use crate::run::{ARCHIVE_FILE_NAME, Run, Shard};
+use crate::run::{ARCHIVE_FILE_NAME, Run, Generator};
 use crate::summary::Summary;
 use crate::workload::Workload;
 
@@ -16,25 +16,25 @@ pub fn merge_runs(
     inputs: &[PathBuf],
     output_directory: &Path,
 ) -> Result<Summary> {
-    let shards = inputs
+    let generators = inputs
         .iter()
-        .map(|input| Ok((read_record(input)?.shard, input)));
-    let mut shards = shards.collect::<Result<Vec<_>>>()?;
-    shards.sort_by_key(|(shard, _)| shard.number);
-    let count = shards.len() as u32;
-    for (&(actual, _), number) in shards.iter().zip(1..) {
+        .map(|input| Ok((read_record(input)?.generator, input)));
+    let mut generators = generators.collect::<Result<Vec<_>>>()?;
+    generators.sort_by_key(|(generator, _)| generator.number);
+    let count = generators.len() as u32;
+    for (&(actual, _), number) in generators.iter().zip(1..) {
         ensure!(
-            actual == Shard { number, count },
+            actual == Generator { number, count },
             "expected the output of generator {number}/{count}, but found {}/{}",
             actual.number,
             actual.count
         );
     }
     // A run has an entry for every row of the workload, so only one input is in memory at a time.
-    let mut runs = (shards.iter()).map(|(_, input)| read_run(input, workload.rows.len()));
+    let mut runs = (generators.iter()).map(|(_, input)| read_run(input, workload.rows.len()));
     let mut merged = runs.next().context("there is no input directory")??;
     runs.try_for_each(|run| add_run(&mut merged, run?))?;
-    merged.record.shard = Shard::WHOLE;
+    merged.record.generator = Generator::WHOLE;
     let manifest = merged.round.manifest();
     let roster = manifest.carriers.listed().iter().map(|carrier| &carrier.id);
     ensure!(
@@ -68,7 +68,7 @@ pub fn merge_runs(
 }
 
 fn add_run(merged: &mut Run, run: Run) -> Result<()> {
-    let number = run.record.shard.number;
+    let number = run.record.generator.number;
     ensure!(
         run.round.digest() == merged.round.digest()
             && run.record.close_time == merged.record.close_time,

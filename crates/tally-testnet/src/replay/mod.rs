@@ -92,7 +92,7 @@ pub async fn replay_workload(
     let observed_committee = local
         .as_ref()
         .map_or(&deployment.committee, LocalCommittee::direct_committee);
-    let monitor = Monitor::start(observed_committee, options.get_shard().count, progress)?;
+    let monitor = Monitor::start(observed_committee, options.get_generator().count, progress)?;
     let replay = Replay {
         workload: &workload,
         options,
@@ -175,15 +175,15 @@ struct Replay<'a> {
 
 impl Replay<'_> {
     async fn run(&self, manifest: &Manifest) -> Result<Run> {
-        let (committee, shard) = (
+        let (committee, generator) = (
             &self.exchange.deployment.committee,
-            self.options.get_shard(),
+            self.options.get_generator(),
         );
         let row_count = self
             .workload
             .rows
             .iter()
-            .filter(|row| shard.contains(row.carrier))
+            .filter(|row| generator.contains(row.carrier))
             .count();
         self.progress
             .update_state(|state| state.row_count = row_count);
@@ -191,7 +191,7 @@ impl Replay<'_> {
         let node_count = self
             .local
             .map_or(committee.threshold(), |_| committee.node_count());
-        let phases = match shard.number {
+        let phases = match generator.number {
             1 => &[Phase::AwaitingManifest][..],
             _ => &[Phase::KeyGeneration, Phase::Bidding],
         };
@@ -216,7 +216,7 @@ impl Replay<'_> {
             round_id,
             workload: self.workload,
             options: &self.options.round,
-            shard,
+            generator,
             crowd: self.options.crowd,
             preparation_s: self.options.preparation_s,
             local_node_count: self.local.map_or(0, |_| committee.node_count()),
@@ -288,12 +288,12 @@ impl Replay<'_> {
         self.close_time_ms.send_replace(Some(close_time_ms));
         let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
         let crowd = self.options.crowd.is_separate().then(|| {
-            let (options, shard) = (self.options.crowd, self.options.get_shard());
+            let (options, generator) = (self.options.crowd, self.options.get_generator());
             Crowd::start(
                 options,
                 self.workload,
                 &round,
-                shard,
+                generator,
                 close_time,
                 &clients[0],
             )
@@ -333,7 +333,7 @@ impl Replay<'_> {
             |phase| Some(monitor.find_phase_time(round.id(), phase)? - close_time_ms);
         let mut record = RunRecord {
             close_time,
-            shard: self.options.get_shard(),
+            generator: self.options.get_generator(),
             clock_skew_ms: self.local.map_or(self.options.clock_skew_ms, |_| 0),
             max_rtt_ms: self.local.map_or(0, |_| self.options.local.rtt.max_ms),
             key_generation_ms,
@@ -360,7 +360,7 @@ impl Replay<'_> {
             wait_until(|| *self.pending_fault_count.borrow() == 0).await;
         }
         record.timeline = self.injector.as_ref().map(FaultInjector::get_timeline);
-        if result.is_some() && !self.options.skip_archive && record.shard.number == 1 {
+        if result.is_some() && !self.options.skip_archive && record.generator.number == 1 {
             let download = self.download_archive(round.id()).await;
             record.archive_error = download.err().map(|error| format!("{error:#}"));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{CrowdOptions, DeclarationOptions, RoundOptions};
 use crate::local::LocalOptions;
-use crate::run::Shard;
+use crate::run::Generator;
 
 /// The parameters of a replay.
 #[derive(Clone, Debug, clap::Parser)]
@@ -55,7 +55,7 @@ pub struct ReplayOptions {
         help_heading = "Running committee"
     )]
     #[arg(requires = "committee_directory")]
-    pub shard: Option<Shard>,
+    pub generator: Option<Generator>,
     /// The largest offset between a node's clock and this machine's, for the check of late bids.
     #[arg(long, default_value_t = 100, help_heading = "Running committee")]
     pub clock_skew_ms: u32,
@@ -78,7 +78,7 @@ impl ReplayOptions {
         Duration::from_secs(self.timeout_s.into())
     }
 
-    pub(super) fn get_shard(&self) -> Shard {
-        self.shard.unwrap_or(Shard::WHOLE)
+    pub(super) fn get_generator(&self) -> Generator {
+        self.generator.unwrap_or(Generator::WHOLE)
     }
 }

@@ -15,7 +15,7 @@ use tally_protocol::{Item, ItemKind, SigningKey, Submission, VerifiedRound};
 use super::RoundOptions;
 use crate::create_rng;
 use crate::progress::Progress;
-use crate::run::Shard;
+use crate::run::Generator;
 use crate::workload::{BidKind, Workload};
 
 /// Consecutive submissions share an allocation of at least this size. An allocator returns such a
@@ -53,18 +53,18 @@ pub(super) fn measure_encryption_rate(layout: BidLayout) -> Result<f64> {
     Ok(counts.into_iter().sum::<Result<f64>>()? / start.elapsed().as_secs_f64())
 }
 
-/// Returns the submissions of the carriers in `shard`, sorted by time.
+/// Returns the submissions of the carriers in `generator`, sorted by time.
 pub(super) fn prepare_submissions(
     workload: &Workload,
     round: &VerifiedRound,
     options: &RoundOptions,
-    shard: Shard,
+    generator: Generator,
     submission_size: usize,
     progress: &Progress,
 ) -> Result<Vec<ScheduledSubmission>> {
     let rows = &workload.rows;
     let mut row_indices: Vec<_> = (0..rows.len())
-        .filter(|index| shard.contains(rows[*index].carrier))
+        .filter(|index| generator.contains(rows[*index].carrier))
         .collect();
     // `sign_submissions` orders items by lane, and keeps the order within a lane.
     let get_group = |index: &usize| (rows[*index].send_at_ms, rows[*index].carrier);

@@ -16,7 +16,7 @@ use super::round::{Exchange, POLL_INTERVAL};
 use super::{CrowdOptions, RoundOptions};
 use crate::get_wall_time_ms;
 use crate::progress::{Progress, Stage};
-use crate::run::Shard;
+use crate::run::Generator;
 use crate::workload::Workload;
 
 /// The time in which an extension must be adopted.
@@ -42,7 +42,7 @@ pub(super) struct Scheduler<'a> {
     pub(super) round_id: RoundId,
     pub(super) workload: &'a Arc<Workload>,
     pub(super) options: &'a RoundOptions,
-    pub(super) shard: Shard,
+    pub(super) generator: Generator,
     pub(super) crowd: CrowdOptions,
     /// Replaces the estimate of the time until every bid is encrypted.
     pub(super) preparation_s: Option<u32>,
@@ -69,7 +69,7 @@ impl Scheduler<'_> {
         self.progress.set_stage(Stage::KeyGeneration);
         let start = Instant::now();
         let preparation = async {
-            if self.shard.number == 1 {
+            if self.generator.number == 1 {
                 self.exchange
                     .open_round(
                         self.round_id,
@@ -109,7 +109,7 @@ impl Scheduler<'_> {
     }
 
     async fn encrypt_rows(&self, round: &Arc<VerifiedRound>) -> Result<Vec<ScheduledSubmission>> {
-        let (workload, round, shard) = (Arc::clone(self.workload), Arc::clone(round), self.shard);
+        let (workload, round, generator) = (Arc::clone(self.workload), Arc::clone(round), self.generator);
         let (options, progress) = (self.options.clone(), self.progress.clone());
         let submission_size = self.crowd.get_submission_size();
         let encrypt = move || {
@@ -117,7 +117,7 @@ impl Scheduler<'_> {
                 &workload,
                 &round,
                 &options,
-                shard,
+                generator,
                 submission_size,
                 &progress,
             )
@@ -128,7 +128,7 @@ impl Scheduler<'_> {
     /// Returns how long before the close an unprepared generator must propose an extension. With
     /// other generators, it must be adopted before they send their first bid.
     fn get_decision_lead_ms(&self) -> f64 {
-        let lead_ms = if self.shard.count > 1 {
+        let lead_ms = if self.generator.count > 1 {
             self.crowd.get_lead_ms(self.workload)
         } else {
             0
@@ -190,7 +190,7 @@ impl Scheduler<'_> {
                 timely_close = Some(close_time);
                 self.progress
                     .update_state(|state| state.close_time_ms = Some(close_time.0 as f64));
-                if self.shard.count == 1 || slack_ms < START_ALLOWANCE_MS {
+                if self.generator.count == 1 || slack_ms < START_ALLOWANCE_MS {
                     return Ok(close_time);
                 }
             }

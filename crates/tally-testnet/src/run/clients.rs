@@ -9,14 +9,14 @@ use tally_protocol::CarrierIndex;
 
 /// The carriers of one load generator: every `count`-th of the roster, from position `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shard {
+pub struct Generator {
     /// The generator's number, from 1.
     pub number: u32,
     /// The number of generators.
     pub count: u32,
 }
 
-impl Shard {
+impl Generator {
     /// All carriers.
     pub const WHOLE: Self = Self {
         number: 1,
@@ -28,7 +28,7 @@ impl Shard {
     }
 }
 
-impl FromStr for Shard {
+impl FromStr for Generator {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {

@@ -10,7 +10,7 @@ use tally_protocol::{PublishedResult, Timestamp, VerifiedRound};
 
 use crate::local::NodeUsage;
 use crate::timeline::{Liveness, Timeline};
-pub use clients::{CrowdRecord, PageRecord, Shard, Traffic, UplinkRange};
+pub use clients::{CrowdRecord, PageRecord, Generator, Traffic, UplinkRange};
 pub use outcomes::{RowAnswer, RowOutcome};
 pub(crate) use outcomes::{read_outcomes, write_outcomes};
 
@@ -23,7 +23,7 @@ pub struct RunRecord {
     /// The close, including extensions.
     pub close_time: Timestamp,
     /// The carriers that were sent.
-    pub shard: Shard,
+    pub generator: Generator,
     /// The largest offset of a node's clock that is not in `timeline`.
     pub clock_skew_ms: u32,
     /// The highest round trip time of a link without faults.

@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use self::documents::SharedDocuments;
 use self::link::Link;
 use self::page::Page;
-use crate::run::{CrowdRecord, PageRecord, Shard, UplinkRange};
+use crate::run::{CrowdRecord, PageRecord, Generator, UplinkRange};
 use crate::workload::Workload;
 use crate::{get_wall_time_ms, sleep_until_wall_time};
 
@@ -96,27 +96,27 @@ pub(super) struct Crowd {
 }
 
 impl Crowd {
-    /// Schedules the opening of a page for each carrier and idle page of `shard`.
+    /// Schedules the opening of a page for each carrier and idle page of `generator`.
     pub fn start(
         options: CrowdOptions,
         workload: &Workload,
         round: &Arc<VerifiedRound>,
-        shard: Shard,
+        generator: Generator,
         close_time: Timestamp,
         template: &Client,
     ) -> Self {
         let carrier_count = workload.carrier_ids.len() as u32;
         let mut send_periods_ms = HashMap::new();
-        for row in (workload.rows.iter()).filter(|row| shard.contains(row.carrier)) {
+        for row in (workload.rows.iter()).filter(|row| generator.contains(row.carrier)) {
             let period_ms = send_periods_ms.entry(row.carrier);
             period_ms.or_insert((row.send_at_ms, 0)).1 = row.send_at_ms;
         }
         let documents = Arc::new(SharedDocuments::default());
         let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
-        let mut rng = ChaCha8Rng::seed_from_u64(shard.number.into());
+        let mut rng = ChaCha8Rng::seed_from_u64(generator.number.into());
         let (mut clients, mut pages, mut tasks) = (HashMap::new(), Vec::new(), JoinSet::new());
         let indices = (0..carrier_count + options.idle_page_count).map(CarrierIndex);
-        for index in indices.filter(|index| shard.contains(*index)) {
+        for index in indices.filter(|index| generator.contains(*index)) {
             let link = Link::new(
                 options
                     .uplink
