@@ -28,3 +28,5 @@ still fill a node.
 
 **Tests** in `tally-node`: `query_stops_waiting_when_its_client_disconnects`,
 `one_address_gets_only_half_of_the_waiting_requests`, `closed_connections_of_one_address_leave_room_for_others`.
+`closed_queries_and_stalled_uploads_of_one_address_block_no_other` repeats the whole sequence against a node. With both of the first two fixes disabled it got a 503 in 5 runs of 5, and with either one it
+passed. Two earlier versions passed without any fix: a closed query keeps only its ids, 8 KiB at most, so it takes 640 to hold half of the smallest budget.

@@ -23,6 +23,7 @@ const WAITING_QUERY_SIZE: usize = (8 << 10)
     + size_of::<(ItemId, Answer)>()
     + 16 * size_of::<Digest>();
 const BYTE_EVICTIONS: &str = "tally_api_evictions_total{limit=\"max_buffered_bytes\"}";
+const BYTE_REFUSALS: &str = "tally_api_refusals_total{limit=\"max_buffered_bytes\"}";
 
 async fn get_metric(nodes: &TestCommittee, name: &str) -> usize {
     let http = create_http_client().build().unwrap();
@@ -128,11 +129,16 @@ async fn send_from_host(host: u8, server: SocketAddr, bytes: &[u8]) -> TcpStream
     stream
 }
 
-/// Sends a query that a node without peers cannot answer.
+/// Sends a query for one id that a node without peers cannot answer.
 async fn send_waiting_query(nodes: &TestCommittee, host: u8) -> TcpStream {
-    let body = format!(r#"{{"kind":"bid","ids":["{:064}"]}}"#, 0);
+    send_query(nodes, host, 1, 30_000).await
+}
+
+async fn send_query(nodes: &TestCommittee, host: u8, id_count: usize, wait_ms: u32) -> TcpStream {
+    let ids = Vec::from_iter((0..id_count).map(|index| format!(r#""{index:064}""#)));
+    let body = format!(r#"{{"kind":"bid","ids":[{}]}}"#, ids.join(","));
     let request = format!(
-        "POST /v1/rounds/1/outcomes?wait_ms=30000 HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\
+        "POST /v1/rounds/1/outcomes?wait_ms={wait_ms} HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\
          content-length: {}\r\n\r\n{body}",
         body.len()
     );
@@ -155,6 +161,58 @@ async fn query_stops_waiting_when_its_client_disconnects() {
     drop(newer);
     wait_for_buffered_bytes(&nodes, |count| count <= WAITING_QUERY_SIZE).await;
     assert!(is_pending(older));
+}
+
+/// Sends `upload` from 127.0.0.2 on one new connection after another, until the node refuses or
+/// evicts one for `max_buffered_bytes`. Returns the connections.
+async fn fill_budget(nodes: &TestCommittee, upload: &[u8]) -> Vec<TcpStream> {
+    let count_rejections =
+        async || get_metric(nodes, BYTE_REFUSALS).await + get_metric(nodes, BYTE_EVICTIONS).await;
+    let (initial_count, mut streams) = (count_rejections().await, Vec::new());
+    while count_rejections().await == initial_count {
+        let byte_count = get_metric(nodes, "tally_api_buffered_bytes").await;
+        streams.push(send_from_host(2, nodes.configs[0].api_listen, upload).await);
+        wait_until(async || {
+            get_metric(nodes, "tally_api_buffered_bytes").await != byte_count
+                || count_rejections().await > initial_count
+        })
+        .await;
+    }
+    streams
+}
+
+/// If the closed queries stayed charged to no address, the uploads would reach the limit of all
+/// bytes before that of open connections, at which the node evicts.
+#[tokio::test]
+async fn closed_queries_and_stalled_uploads_of_one_address_block_no_other() {
+    let nodes = start_first_node(|api| {
+        api.max_buffered_bytes = BUDGET;
+        api.client_timeout_ms = 3_600_000;
+    });
+    // The replica keeps 8 KiB of ids for each of these 640 queries, which is over half of the budget.
+    for _ in 0..40 {
+        let mut queries = Vec::new();
+        for _ in 0..16 {
+            queries.push(send_query(&nodes, 2, Submission::MAX_ITEMS, 30_000).await);
+        }
+        // The response to a later query shows that the replica has taken the others.
+        read_until_closed(send_query(&nodes, 2, 1, 0).await).await;
+    }
+    wait_until(async || get_metric(&nodes, "tally_api_connections ").await == 0).await;
+    let mut uploads = Vec::new();
+    for size in [512 << 10, 64 << 10, 2] {
+        let upload = [create_post_header(size), vec![0; size - 1]].concat();
+        uploads.extend(fill_budget(&nodes, &upload).await);
+    }
+
+    let status = b"GET /v1/status HTTP/1.1\r\nhost: node\r\n\r\n".to_vec();
+    let submission = [create_post_header(1 << 20), vec![0; 1 << 20]].concat();
+    for (request, expected) in [(status, "HTTP/1.1 200"), (submission, "HTTP/1.1 400")] {
+        let mut stream = send_from_host(3, nodes.configs[0].api_listen, &request).await;
+        let mut response = [0; 12];
+        stream.read_exact(&mut response).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&response), expected);
+    }
 }
 
 #[tokio::test]

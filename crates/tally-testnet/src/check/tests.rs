@@ -8,7 +8,7 @@ use tally_protocol::{
 use super::*;
 use crate::conditions::Conditions;
 use crate::replay::RoundOptions;
-use crate::run::{CrowdRecord, RowAnswer, RowOutcome, RunRecord, Generator};
+use crate::run::{CrowdRecord, Generator, RowAnswer, RowOutcome, RunRecord};
 use crate::timeline::{Liveness, Timeline};
 use crate::workload::tests::read_bids;
 use crate::workload::{NodeAction, Workload};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use super::output::{clear_output_directory, finish_run, read_record, read_run};
-use crate::run::{ARCHIVE_FILE_NAME, Run, Generator};
+use crate::run::{ARCHIVE_FILE_NAME, Generator, Run};
 use crate::summary::Summary;
 use crate::workload::Workload;
 

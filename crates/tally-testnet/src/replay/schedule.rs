@@ -109,7 +109,8 @@ impl Scheduler<'_> {
     }
 
     async fn encrypt_rows(&self, round: &Arc<VerifiedRound>) -> Result<Vec<ScheduledSubmission>> {
-        let (workload, round, generator) = (Arc::clone(self.workload), Arc::clone(round), self.generator);
+        let (workload, round, generator) =
+            (Arc::clone(self.workload), Arc::clone(round), self.generator);
         let (options, progress) = (self.options.clone(), self.progress.clone());
         let submission_size = self.crowd.get_submission_size();
         let encrypt = move || {

@@ -10,7 +10,7 @@ use tally_protocol::{PublishedResult, Timestamp, VerifiedRound};
 
 use crate::local::NodeUsage;
 use crate::timeline::{Liveness, Timeline};
-pub use clients::{CrowdRecord, PageRecord, Generator, Traffic, UplinkRange};
+pub use clients::{CrowdRecord, Generator, PageRecord, Traffic, UplinkRange};
 pub use outcomes::{RowAnswer, RowOutcome};
 pub(crate) use outcomes::{read_outcomes, write_outcomes};
 

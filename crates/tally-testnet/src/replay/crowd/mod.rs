@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use self::documents::SharedDocuments;
 use self::link::Link;
 use self::page::Page;
-use crate::run::{CrowdRecord, PageRecord, Generator, UplinkRange};
+use crate::run::{CrowdRecord, Generator, PageRecord, UplinkRange};
 use crate::workload::Workload;
 use crate::{get_wall_time_ms, sleep_until_wall_time};
 
