@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 pub use tally_history::ProcessState;
 use tally_protocol::{NodeId, NodeSet};
 
-use crate::workload::NodeAction;
+use crate::workload::{Action, NodeAction, NodeName};
 
 /// The faults that are in force on one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct NodeConditions {
     pub has_lost_keys: bool,
 }
 
-/// The faults that are in force on each node.
+/// The faults that are in force on one process of each node: those with the same index.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conditions(Vec<NodeConditions>);
 
@@ -86,13 +86,30 @@ impl Conditions {
         }
     }
 
-    /// Returns the conditions in the middle of `action`, if it restarts any of `nodes` that is not killed.
-    pub fn get_intermediate(&self, action: NodeAction, nodes: NodeSet) -> Option<Self> {
-        let mut conditions = self.clone();
-        for node in nodes.iter().filter(|_| action == NodeAction::Restart) {
-            conditions.apply_action(node, NodeAction::Kill).ok()?;
+    /// Returns the conditions that `action` leads through, of which the last stay in force: a
+    /// restart kills a running process first. Only names of whole nodes count.
+    pub(crate) fn list_transitions(&self, action: &Action) -> Result<Vec<Self>, String> {
+        let collect_nodes = |names: &Vec<NodeName>| -> NodeSet {
+            names.iter().filter_map(NodeName::get_number).collect()
+        };
+        let (mut conditions, mut transitions) = (self.clone(), Vec::new());
+        match action {
+            Action::Partition(sides) => {
+                conditions.set_partition(&Vec::from_iter(sides.iter().map(collect_nodes)));
+            }
+            Action::Nodes(action, names) => {
+                let nodes = collect_nodes(names);
+                for node in nodes.iter().filter(|_| *action == NodeAction::Restart) {
+                    conditions.apply_action(node, NodeAction::Kill)?;
+                }
+                transitions.extend((conditions != *self).then(|| conditions.clone()));
+                for node in nodes.iter() {
+                    conditions.apply_action(node, *action)?;
+                }
+            }
         }
-        (conditions != *self).then_some(conditions)
+        transitions.push(conditions);
+        Ok(transitions)
     }
 
     /// Records `action` on the node `id`, or returns why it cannot be applied.

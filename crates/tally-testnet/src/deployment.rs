@@ -1,13 +1,16 @@
-//! The files of a test committee: `committee.toml`, `exchange.key`, and per node a directory with
-//! `node.toml` and the identity. All paths in them are relative, so the directory can be copied.
+//! The files of a test committee: `committee.toml`, `exchange.key`, and per process a directory with
+//! `node.toml` and its key. All paths in them are relative, so the directory can be copied.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use tally_node::NodeConfig;
+use tally_node::{
+    CoordinatorConfig, IDENTITY_FILE_NAME, MACHINE_KEY_FILE_NAME, MachineConfig, NodeConfig,
+};
 use tally_protocol::key_file::{create_key_file, read_key_file};
 use tally_protocol::{Committee, CommitteeFile, Member, NodeId, RoundId, SigningKey};
 
@@ -43,7 +46,7 @@ fn merge_table(target: &mut toml::Table, source: &toml::Table) {
     }
 }
 
-/// Where one node listens, and where others reach it.
+/// Where one process of a node listens, and where others reach it.
 #[derive(Clone, Debug)]
 pub struct NodeAddresses {
     /// The address of the peer listener.
@@ -52,11 +55,11 @@ pub struct NodeAddresses {
     pub api_listen: SocketAddr,
     /// The address of the admin listener, on loopback.
     pub admin_listen: SocketAddr,
-    /// The `host:port` of the peer listener in the committee file.
+    /// The `host:port` of the peer listener in the committee file or the placement.
     pub peer_address: String,
-    /// The `host:port` of the API in the committee file.
+    /// The `host:port` of the API in the committee file or the placement.
     pub api_address: String,
-    /// The `host:port` that this node dials for a peer instead of its `peer_address`.
+    /// The `host:port` that this process dials for a peer's process with the same index.
     pub peer_overrides: BTreeMap<u8, String>,
 }
 
@@ -71,58 +74,94 @@ pub struct Deployment {
     pub exchange_key: SigningKey,
 }
 
-impl Deployment {
-    /// Generates keys and writes all files. `threshold` defaults to two thirds, rounded up. With
-    /// `uses_tls`, each API gets a self-signed certificate, which the committee file pins.
-    pub fn create(
-        directory: &Path,
-        nodes: &[NodeAddresses],
-        threshold: Option<u8>,
-        uses_tls: bool,
-        overrides: &[ConfigOverride],
-    ) -> Result<Self> {
-        let mut rng = crate::create_rng()?;
-        let exchange_key = SigningKey::generate(&mut rng);
-        let identities: Vec<_> = nodes
-            .iter()
-            .map(|_| SigningKey::generate(&mut rng))
-            .collect();
-        let create_certificate = |node: &NodeAddresses| {
-            let (host, _) = node.api_address.rsplit_once(':').unwrap_or_default();
+/// Returns `3` for the process of node 3 with `process_index` 0, `3.2` for the next, and so on.
+pub fn get_process_name(node: NodeId, process_index: usize) -> String {
+    match process_index {
+        0 => node.to_string(),
+        _ => format!("{node}.{}", process_index + 1),
+    }
+}
+
+/// The keys and addresses of one process.
+struct Process<'a> {
+    addresses: &'a NodeAddresses,
+    /// The node's identity, or the machine key of a further process.
+    key: SigningKey,
+    tls: Option<rcgen::CertifiedKey<rcgen::KeyPair>>,
+}
+
+impl<'a> Process<'a> {
+    fn generate(addresses: &'a NodeAddresses, uses_tls: bool) -> Result<Self> {
+        let create_certificate = || {
+            let (host, _) = addresses.api_address.rsplit_once(':').unwrap_or_default();
             // rcgen's default is P-384, whose signature would be most of a handshake's cost.
             let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
             let cert =
                 rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&signing_key)?;
             Ok::<_, rcgen::Error>(rcgen::CertifiedKey { cert, signing_key })
         };
-        let certificates = nodes.iter().filter(|_| uses_tls).map(create_certificate);
-        let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
-        let scheme = if uses_tls { "https" } else { "http" };
-        let members = nodes
-            .iter()
-            .zip(&identities)
-            .zip(1..)
-            .map(|((node, key), number)| Member {
-                name: format!("Firm {number}"),
-                public_key: key.public_key(),
-                peer_address: node.peer_address.clone(),
-                api_url: format!("{scheme}://{}", node.api_address),
-                succession_key: None,
-                api_certificate: certificates
-                    .get(number - 1)
-                    .map(|tls: &rcgen::CertifiedKey<_>| tls.cert.pem()),
-            });
+        Ok(Self {
+            addresses,
+            key: SigningKey::generate(&mut crate::create_rng()?),
+            tls: uses_tls.then(create_certificate).transpose()?,
+        })
+    }
+
+    fn get_api_url(&self) -> String {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        format!("{scheme}://{}", self.addresses.api_address)
+    }
+
+    fn create_member(&self, number: usize) -> Member {
+        Member {
+            name: format!("Firm {number}"),
+            public_key: self.key.public_key(),
+            peer_address: self.addresses.peer_address.clone(),
+            api_url: self.get_api_url(),
+            succession_key: None,
+            api_certificate: self.tls.as_ref().map(|tls| tls.cert.pem()),
+        }
+    }
+}
+
+/// The name of the coordinator's copy of the API certificate of the process with `process_index`.
+fn get_pinned_certificate_name(process_index: usize) -> String {
+    format!("machine-{}-{TLS_CERTIFICATE_FILE_NAME}", process_index + 1)
+}
+
+impl Deployment {
+    /// Generates keys and writes all files. Each of `nodes` lists its processes, the coordinator's
+    /// first. `threshold` defaults to two thirds, rounded up. With `uses_tls`, each API gets a
+    /// self-signed certificate, which the committee file or the placement pins.
+    pub fn create(
+        directory: &Path,
+        nodes: &[Vec<NodeAddresses>],
+        threshold: Option<u8>,
+        uses_tls: bool,
+        overrides: &[ConfigOverride],
+    ) -> Result<Self> {
+        let exchange_key = SigningKey::generate(&mut crate::create_rng()?);
+        let mut firms = Vec::new();
+        for machines in nodes {
+            let generate_process = |addresses| Process::generate(addresses, uses_tls);
+            let processes = machines.iter().map(generate_process);
+            firms.push(processes.collect::<Result<Vec<_>>>()?);
+        }
+        let members = firms.iter().zip(1..);
         let committee = Committee::new(CommitteeFile {
             version: CommitteeFile::VERSION,
             threshold: threshold.map_or((2 * nodes.len()).div_ceil(3), usize::from),
             first_round: RoundId(1),
             exchange_key: exchange_key.public_key(),
-            members: members.collect(),
+            members: (members.map(|(firm, number)| firm[0].create_member(number))).collect(),
         })?;
-        let configs = nodes
-            .iter()
-            .map(|node| create_config(node, uses_tls, overrides));
-        let configs = configs.collect::<Result<Vec<_>>>()?;
+        let mut configs = Vec::new();
+        for (firm, number) in firms.iter().zip(1..) {
+            for index in 0..firm.len() {
+                let config = create_config(firm, index, overrides)?;
+                configs.push((NodeId(number), firm, index, config));
+            }
+        }
 
         let deployment = Self {
             directory: directory.to_owned(),
@@ -130,7 +169,7 @@ impl Deployment {
             exchange_key,
         };
         let write_files = || -> Result<()> {
-            std::fs::create_dir_all(directory)?;
+            fs::create_dir_all(directory)?;
             ensure!(
                 directory.read_dir()?.next().is_none(),
                 "the directory is not empty"
@@ -139,28 +178,31 @@ impl Deployment {
                 &directory.join(EXCHANGE_KEY_FILE_NAME),
                 &deployment.exchange_key,
             )?;
-            std::fs::write(
+            fs::write(
                 directory.join(COMMITTEE_FILE_NAME),
                 deployment.committee.to_toml(),
             )?;
-            for ((config, identity), number) in configs.iter().zip(&identities).zip(1..) {
-                let node_directory = deployment.get_node_directory(NodeId(number));
-                create_key_file(&node_directory.join(config.identity_path()), identity)?;
-                std::fs::write(
-                    node_directory.join(NODE_CONFIG_FILE_NAME),
-                    config.to_toml()?,
-                )?;
-            }
-            for (tls, number) in certificates.iter().zip(1..) {
-                let node_directory = deployment.get_node_directory(NodeId(number));
-                std::fs::write(
-                    node_directory.join(TLS_CERTIFICATE_FILE_NAME),
-                    tls.cert.pem(),
-                )?;
-                std::fs::write(
-                    node_directory.join(TLS_KEY_FILE_NAME),
+            for (node, firm, index, config) in &configs {
+                let (process, directory) = (
+                    &firm[*index],
+                    deployment.get_process_directory(*node, *index),
+                );
+                let key_path = config.key_directory.join(get_key_file_name(config));
+                create_key_file(&directory.join(key_path), &process.key)?;
+                fs::write(directory.join(NODE_CONFIG_FILE_NAME), config.to_toml()?)?;
+                let Some(tls) = &process.tls else { continue };
+                fs::write(directory.join(TLS_CERTIFICATE_FILE_NAME), tls.cert.pem())?;
+                fs::write(
+                    directory.join(TLS_KEY_FILE_NAME),
                     tls.signing_key.serialize_pem(),
                 )?;
+                if *index > 0 {
+                    let coordinator_directory = deployment.get_process_directory(*node, 0);
+                    fs::write(
+                        coordinator_directory.join(get_pinned_certificate_name(*index)),
+                        tls.cert.pem(),
+                    )?;
+                }
             }
             Ok(())
         };
@@ -186,25 +228,54 @@ impl Deployment {
         })
     }
 
-    /// Returns the directory of `node`.
-    pub fn get_node_directory(&self, node: NodeId) -> PathBuf {
-        self.directory.join(format!("node-{node}"))
+    /// Returns the directory of the process of `node` with `process_index`.
+    pub fn get_process_directory(&self, node: NodeId, process_index: usize) -> PathBuf {
+        let name = get_process_name(node, process_index);
+        self.directory.join(format!("node-{name}"))
+    }
+
+    /// Returns the number of processes of `node` whose directories exist.
+    pub(crate) fn count_processes(&self, node: NodeId) -> usize {
+        let directories = (0..).map(|index| self.get_process_directory(node, index));
+        directories
+            .take_while(|directory| directory.exists())
+            .count()
+    }
+
+    /// Returns the highest number of processes of a node, or 0 if no node's directory exists.
+    pub fn get_max_process_count(&self) -> u8 {
+        let counts = self
+            .committee
+            .nodes()
+            .iter()
+            .map(|node| self.count_processes(node));
+        u8::try_from(counts.max().unwrap_or(0)).unwrap_or(u8::MAX)
+    }
+}
+
+/// Returns the name of the one file in the key directory that a process cannot start without.
+pub(crate) fn get_key_file_name(config: &NodeConfig) -> &'static str {
+    match config.coordinator {
+        Some(_) => MACHINE_KEY_FILE_NAME,
+        None => IDENTITY_FILE_NAME,
     }
 }
 
 pub(crate) fn read_committee(directory: &Path) -> Result<Committee> {
     let path = directory.join(COMMITTEE_FILE_NAME);
-    let text = std::fs::read_to_string(&path);
+    let text = fs::read_to_string(&path);
     Ok(Committee::from_toml(&text.with_context(|| {
         format!("cannot read {}", path.display())
     })?)?)
 }
 
+/// Returns the configuration of `firm[index]`.
 fn create_config(
-    node: &NodeAddresses,
-    uses_tls: bool,
+    firm: &[Process],
+    index: usize,
     overrides: &[ConfigOverride],
 ) -> Result<NodeConfig> {
+    let (node, uses_tls) = (firm[index].addresses, firm[index].tls.is_some());
     let committee_path = Path::new("..").join(COMMITTEE_FILE_NAME);
     let mut config = NodeConfig::new(committee_path, node.peer_listen, node.api_listen);
     config.policy.min_period_ms = 0;
@@ -214,6 +285,25 @@ fn create_config(
     config.api.tls_key = uses_tls.then(|| TLS_KEY_FILE_NAME.into());
     // This allows cleartext, and lifts the per-address limits for a generator's thousands of clients.
     config.api.is_behind_proxy = !node.api_listen.ip().is_loopback();
+    if index == 0 {
+        let describe_machine = |(index, process): (usize, &Process)| MachineConfig {
+            public_key: process.key.public_key(),
+            peer_address: process.addresses.peer_address.clone(),
+            api_url: process.get_api_url(),
+            api_certificate: uses_tls.then(|| get_pinned_certificate_name(index).into()),
+        };
+        config.machines = firm
+            .iter()
+            .enumerate()
+            .skip(1)
+            .map(describe_machine)
+            .collect();
+    } else {
+        config.coordinator = Some(CoordinatorConfig {
+            public_key: firm[0].key.public_key(),
+            address: None,
+        });
+    }
 
     let mut table = config.to_toml()?.parse()?;
     overrides

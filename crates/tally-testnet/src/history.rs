@@ -12,16 +12,17 @@ use tally_history::{
 };
 use tally_node::NodeConfig;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, Reason, RoundId};
+use tally_protocol::{Committee, Reason, RoundId, Timestamp};
 
 use crate::conditions::Conditions;
-use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
-use crate::run::{ARCHIVE_FILE_NAME, RowOutcome, Run, RunRecord};
-use crate::workload::{Action, Anchor, Fault, NodeName, Workload};
+use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, get_process_name, read_committee};
+use crate::run::{ARCHIVE_FILE_NAME, RowOutcome, Run};
+use crate::timeline::Timeline as AppliedTimeline;
+use crate::workload::{Anchor, Fault, NodeName, Workload};
 
 /// The name of the clients' history in an output directory.
 pub const HISTORY_FILE_NAME: &str = "history";
-/// The name of the directory with one inventory per node.
+/// The name of the directory with one inventory per process.
 pub const INVENTORY_DIRECTORY_NAME: &str = "inventories";
 
 /// An upload to a running node without faults is taken to arrive within this time.
@@ -70,13 +71,26 @@ pub(crate) fn create_send(
     }
 }
 
-/// Returns the faults of `record`, timed from the close.
-pub(crate) fn convert_timeline(record: &RunRecord) -> Timeline {
-    let (mut timeline, close_time_ms) = (Timeline::default(), record.close_time.0 as f64);
-    for (time_ms, conditions) in record.timeline.iter().flat_map(|applied| &applied.changes) {
-        timeline.add_change((time_ms - close_time_ms) as i64, list_states(conditions));
+/// Returns `applied`, timed from `close_time`.
+fn convert_timeline(applied: &AppliedTimeline, close_time: Timestamp) -> Timeline {
+    let mut timeline = Timeline::default();
+    for (time_ms, conditions) in &applied.changes {
+        timeline.add_change(
+            (time_ms - close_time.0 as f64) as i64,
+            list_states(conditions),
+        );
     }
     timeline
+}
+
+/// Gives `history` the faults in `timelines`, one per process index, timed from `close_time`.
+pub(crate) fn set_timelines(
+    history: &mut History,
+    timelines: &[AppliedTimeline],
+    close_time: Timestamp,
+) {
+    let convert = |applied| convert_timeline(applied, close_time);
+    history.timeline = timelines.first().map(convert).unwrap_or_default();
 }
 
 /// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now.
@@ -92,7 +106,7 @@ pub(crate) fn create_history(
         round.id(),
         round.certified().manifest.clone(),
     );
-    history.timeline = convert_timeline(&run.record);
+    set_timelines(&mut history, &run.record.timelines, run.record.close_time);
     for (index, (outcome, evidence)) in run.outcomes.iter().zip(evidence).enumerate() {
         let Some(outcome) = outcome else { continue };
         let mut send = create_send(workload, index, outcome, stop_ms);
@@ -135,10 +149,14 @@ pub fn take_inventory(config_path: &Path, round: RoundId) -> Result<Inventory> {
         .with_context(|| describe_failure(&config.committee))?;
     let committee = Committee::from_toml(&text)?;
     let identity_path = config.identity_path();
-    let identity =
-        read_key_file(&identity_path).with_context(|| describe_failure(&identity_path))?;
+    let identity = match &config.coordinator {
+        Some(coordinator) => coordinator.public_key,
+        None => read_key_file(&identity_path)
+            .with_context(|| describe_failure(&identity_path))?
+            .public_key(),
+    };
     let node = committee
-        .find_node(&identity.public_key())
+        .find_node(&identity)
         .context("the node is not in the committee")?;
     Inventory::take(
         &committee,
@@ -149,7 +167,7 @@ pub fn take_inventory(config_path: &Path, round: RoundId) -> Result<Inventory> {
     )
 }
 
-/// Writes the inventory of every node of a stopped local committee to `output_directory`.
+/// Writes the inventory of every process of a stopped local committee to `output_directory`.
 pub(crate) fn write_inventories(
     deployment: &Deployment,
     round: RoundId,
@@ -158,45 +176,40 @@ pub(crate) fn write_inventories(
     let directory = output_directory.join(INVENTORY_DIRECTORY_NAME);
     fs::create_dir_all(&directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
-    let nodes: Vec<_> = deployment.committee.nodes().iter().collect();
-    nodes.into_par_iter().try_for_each(|node| {
+    let list_processes =
+        |node| (0..deployment.count_processes(node)).map(move |index| (node, index));
+    let processes = Vec::from_iter(deployment.committee.nodes().iter().flat_map(list_processes));
+    processes.into_par_iter().try_for_each(|(node, index)| {
         let config_path = deployment
-            .get_node_directory(node)
+            .get_process_directory(node, index)
             .join(NODE_CONFIG_FILE_NAME);
-        take_inventory(&config_path, round)?.write(&directory.join(format!("node-{node}")))
+        let name = get_process_name(node, index);
+        take_inventory(&config_path, round)?.write(&directory.join(format!("node-{name}")))
     })
 }
 
-/// Returns the timeline of `faults` that another tool applied at exactly their times.
-fn create_timeline(faults: &[Fault], node_count: usize) -> Result<Timeline> {
-    let (mut timeline, mut conditions) = (Timeline::default(), Conditions::new(node_count));
+/// Returns the timeline of each process index under `faults`, which another tool applied at exactly
+/// their times. Times are relative to the close.
+fn create_timelines(
+    faults: &[Fault],
+    node_count: usize,
+    process_count: usize,
+) -> Result<Vec<AppliedTimeline>> {
+    let mut timelines = vec![AppliedTimeline::new(Conditions::new(node_count)); process_count];
     for fault in faults {
+        let names = fault.action.get_names();
         ensure!(
-            fault.anchor == Anchor::Close && !fault.get_names().contains(&NodeName::Leader),
+            fault.anchor == Anchor::Close && !names.contains(&NodeName::Leader),
             "the fault at {} ms names a phase or the leader; expected times after the close and node numbers",
             fault.at_ms
         );
-        let collect_nodes =
-            |names: &Vec<NodeName>| names.iter().filter_map(NodeName::get_number).collect();
-        match &fault.action {
-            Action::Partition(sides) => {
-                conditions.set_partition(&Vec::from_iter(sides.iter().map(collect_nodes)))
-            }
-            Action::Nodes(action, _) => {
-                let nodes = fault.get_numbered_nodes();
-                if let Some(intermediate) = conditions.get_intermediate(*action, nodes) {
-                    timeline.add_change(fault.at_ms, list_states(&intermediate));
-                }
-                for node in nodes.iter() {
-                    conditions
-                        .apply_action(node, *action)
-                        .map_err(|cause| anyhow!(cause))?;
-                }
-            }
+        for (index, timeline) in timelines.iter_mut().enumerate() {
+            let result =
+                timeline.add_action(fault.at_ms as f64, &fault.action.select_process(index));
+            result.map_err(|cause| anyhow!(cause))?;
         }
-        timeline.add_change(fault.at_ms, list_states(&conditions));
     }
-    Ok(timeline)
+    Ok(timelines)
 }
 
 /// What [`check_outputs`] reads.
@@ -228,7 +241,8 @@ pub fn check_outputs(inputs: &CheckInputs) -> Result<Report> {
         .iter()
         .try_for_each(|directory| history.merge(read_history(directory)?))?;
     if let Some(faults) = &inputs.faults {
-        history.timeline = create_timeline(faults, committee.node_count())?;
+        let timelines = create_timelines(faults, committee.node_count(), 1)?;
+        set_timelines(&mut history, &timelines, Timestamp(0));
     }
 
     let find_paths = |name| {
@@ -270,7 +284,7 @@ mod tests {
     use tally_protocol::NodeId;
 
     use super::*;
-    use crate::workload::NodeAction;
+    use crate::workload::{Action, NodeAction};
 
     #[test]
     fn timeline_shows_the_restart_of_a_running_node() {
@@ -279,7 +293,8 @@ mod tests {
             at_ms: -462,
             action: Action::Nodes(NodeAction::Restart, vec![NodeName::Number(NodeId(1))]),
         };
-        let timeline = create_timeline(&[fault], 4).unwrap();
+        let timeline =
+            convert_timeline(&create_timelines(&[fault], 4, 1).unwrap()[0], Timestamp(0));
         let list_processes = |number| {
             let states = timeline.get_states(NodeId(number), &(-577..=0));
             Vec::from_iter(states.map(|state| state.process))

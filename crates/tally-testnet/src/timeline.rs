@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::{Committee, NodeSet};
 
 use crate::conditions::Conditions;
+use crate::workload::Action;
 
-/// What P5 says about a result under some faults.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What P5 says about a result under some faults. The greatest of all logs' is the round's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Liveness {
     /// A quorum runs, is connected and has its key shares and the bids, so it must finish.
@@ -17,7 +18,7 @@ pub enum Liveness {
     Impossible,
 }
 
-/// The conditions of a committee over time.
+/// The conditions over time of one process of each node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Timeline {
     /// The conditions before the first fault.
@@ -36,6 +37,14 @@ impl Timeline {
 
     pub(crate) fn add_change(&mut self, time_ms: f64, conditions: Conditions) {
         self.changes.push((time_ms, conditions));
+    }
+
+    /// Records `action` at `time_ms`, or returns why it cannot be applied.
+    pub(crate) fn add_action(&mut self, time_ms: f64, action: &Action) -> Result<(), String> {
+        for conditions in self.get_final_conditions().list_transitions(action)? {
+            self.add_change(time_ms, conditions);
+        }
+        Ok(())
     }
 
     /// Returns the conditions after the last fault.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tally_testnet::deployment::{ConfigOverride, Deployment, NodeAddresses};
 
@@ -16,19 +16,22 @@ use crate::output::Output;
 /// The directory gets committee.toml, exchange.key and node-N/ with node.toml and an identity. Copy
 /// it to every machine. One directory holds every key: use it for tests.
 #[derive(Args)]
-#[command(after_help = "Example:
+#[command(after_help = "Examples:
   tally testnet init committee --hosts alpha,bravo,charlie,delta
-  tally node --config committee/node-2/node.toml      # on bravo")]
+  tally node --config committee/node-2/node.toml      # on bravo
+  tally testnet init committee --hosts alpha+echo,bravo+foxtrot,charlie,delta
+  tally node --config committee/node-2.2/node.toml    # on foxtrot")]
 pub struct Arguments {
     /// The directory to write. It must be empty or absent.
     directory: PathBuf,
     /// The host name or IPv4 address of each node, in order. A host can appear several times.
+    /// `a+b+c` gives one node three machines, with the directories node-N, node-N.2 and node-N.3.
     #[arg(long, required = true, value_delimiter = ',', num_args = 1..)]
     hosts: Vec<String>,
     /// The quorum and decryption threshold [default: two thirds of the nodes, 14 of 21].
     #[arg(long)]
     threshold: Option<u8>,
-    /// The first port on each host. A node takes three: peers, API and admin.
+    /// The first port on each host. A process takes three: peers, API and admin.
     #[arg(long, default_value_t = 7_400)]
     base_port: u16,
     /// The address on which the nodes listen for peers and clients.
@@ -44,22 +47,31 @@ pub struct Arguments {
 
 pub(super) fn run(arguments: &Arguments, output: &Output) -> Result<ExitStatus> {
     let mut nodes = Vec::new();
-    for (index, host) in arguments.hosts.iter().enumerate() {
-        let earlier_count = arguments.hosts[..index]
-            .iter()
-            .filter(|earlier| *earlier == host)
-            .count();
-        let admin_port = u16::try_from(usize::from(arguments.base_port) + 3 * earlier_count + 2);
-        let admin_port = admin_port.with_context(|| format!("base_port is too high for {host}"))?;
-        let (peer_port, api_port) = (admin_port - 2, admin_port - 1);
-        nodes.push(NodeAddresses {
-            peer_listen: SocketAddr::new(arguments.listen, peer_port),
-            api_listen: SocketAddr::new(arguments.listen, api_port),
-            admin_listen: SocketAddr::from((Ipv4Addr::LOCALHOST, admin_port)),
-            peer_address: format!("{host}:{peer_port}"),
-            api_address: format!("{host}:{api_port}"),
-            peer_overrides: BTreeMap::new(),
-        });
+    let mut process_counts = BTreeMap::<&str, usize>::new();
+    for hosts in &arguments.hosts {
+        let mut machines = Vec::new();
+        for host in hosts.split('+') {
+            ensure!(
+                !host.is_empty(),
+                "--hosts has an empty host name in {hosts:?}"
+            );
+            let process_count = process_counts.entry(host).or_default();
+            *process_count += 1;
+            let admin_port =
+                u16::try_from(usize::from(arguments.base_port) + 3 * *process_count - 1);
+            let admin_port =
+                admin_port.with_context(|| format!("base_port is too high for {host}"))?;
+            let (peer_port, api_port) = (admin_port - 2, admin_port - 1);
+            machines.push(NodeAddresses {
+                peer_listen: SocketAddr::new(arguments.listen, peer_port),
+                api_listen: SocketAddr::new(arguments.listen, api_port),
+                admin_listen: SocketAddr::from((Ipv4Addr::LOCALHOST, admin_port)),
+                peer_address: format!("{host}:{peer_port}"),
+                api_address: format!("{host}:{api_port}"),
+                peer_overrides: BTreeMap::new(),
+            });
+        }
+        nodes.push(machines);
     }
     let deployment = Deployment::create(
         &arguments.directory,

@@ -127,7 +127,7 @@ async fn open_sample_round(
             round,
             Manifest {
                 close_time,
-                ..options.create_manifest(&workload)?
+                ..options.create_manifest(&workload, exchange.deployment.get_max_process_count())?
             },
         )
         .await?;

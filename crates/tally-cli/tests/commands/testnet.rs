@@ -314,6 +314,13 @@ fn invalid_input_is_refused_before_a_node_starts() {
             "--nodes 4",
             "node 5 is not in a committee of 4",
         ),
+        ("0,kill,1.2,", "--nodes 4", "process 1.2 does not exist"),
+        (
+            "0,kill,1.2,\n0,wipe,1,",
+            "--nodes 4 --processes-per-node 2",
+            "needs a killed node",
+        ),
+        ("", "--shards 17", "shard_count is 17"),
         ("0,wipe,1,", "--nodes 4", "needs a killed node"),
         ("", "--nodes 4 --threshold 2", "threshold is 2"),
         (
@@ -351,6 +358,33 @@ fn init_gives_nodes_on_one_host_separate_ports() {
         "http://alpha:7404"
     );
     workspace.assert_output(line, 2, "not empty");
+}
+
+#[test]
+fn init_links_the_machines_of_a_node() {
+    let workspace = Workspace::new();
+    workspace.run_json(
+        "testnet init committee --hosts alpha,bravo+alpha+delta --tls",
+        0,
+    );
+    let load_config = |name: &str| {
+        tally_node::NodeConfig::load(
+            &workspace.get_path(&format!("committee/node-{name}/node.toml")),
+        )
+        .unwrap()
+    };
+    let (coordinator, machine) = (load_config("2"), load_config("2.2"));
+    let urls = Vec::from_iter(coordinator.machines.iter().map(|machine| &machine.api_url));
+    assert_eq!(urls, ["https://alpha:7404", "https://delta:7401"]);
+    assert_eq!(machine.api_listen.port(), 7_404);
+    let identity = coordinator.load_committee().unwrap().file().members[1].public_key;
+    assert_eq!(machine.coordinator.as_ref().unwrap().public_key, identity);
+    assert!(!machine.identity_path().exists());
+    workspace.assert_output(
+        "testnet init other --hosts alpha,bravo+",
+        2,
+        "empty host name",
+    );
 }
 
 #[test]

@@ -213,7 +213,7 @@ async fn measure_restart_in_a_long_round() {
         }
     };
     let (addresses, settings) = (
-        [0, 1].map(get_addresses),
+        [0, 1].map(|index| vec![get_addresses(index)]),
         ["worker_count=2".parse().unwrap()],
     );
     let deployment = Deployment::create(directory.path(), &addresses, None, false, &settings);
@@ -221,7 +221,7 @@ async fn measure_restart_in_a_long_round() {
     let committee = &deployment.committee;
     let paths = NODES.map(|node| {
         deployment
-            .get_node_directory(node)
+            .get_process_directory(node, 0)
             .join(NODE_CONFIG_FILE_NAME)
     });
     let start_nodes = || paths.each_ref().map(|path| Process::start(path));

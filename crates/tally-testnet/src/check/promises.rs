@@ -11,7 +11,7 @@ use tally_protocol::{
 };
 
 use super::{MAX_LISTED_VIOLATIONS, UploadSchedule};
-use crate::history::{convert_timeline, create_send};
+use crate::history::{create_send, set_timelines};
 use crate::run::{RowOutcome, RunRecord};
 use crate::timeline::Liveness;
 use crate::workload::{BidKind, Workload};
@@ -201,7 +201,7 @@ impl Observations<'_> {
         let result = record.close_to_result_ms.map(round_up).zip(self.result);
         history.result = result.map(|(time_ms, result)| (time_ms, result.certificate.statement));
         history.closed_set_ms = record.close_to_closed_set_ms.map(round_up);
-        history.timeline = convert_timeline(record);
+        set_timelines(&mut history, &record.timelines, record.close_time);
         history.end_ms = i64::MAX;
         history
     }
@@ -220,7 +220,7 @@ impl Observations<'_> {
             max_example_count: MAX_LISTED_VIOLATIONS,
         };
         // The proviso of P7 cannot be evaluated with faults that the timeline lacks.
-        let are_faults_known = record.timeline.is_some()
+        let are_faults_known = !record.timelines.is_empty()
             && record
                 .node_usage
                 .iter()
@@ -253,9 +253,9 @@ impl Observations<'_> {
         {
             findings.add_violation(Promise::P4, error.clone());
         }
-        for (usage, number) in record.node_usage.iter().zip(1..) {
+        for usage in &record.node_usage {
             if let Some(failure) = &usage.failure {
-                findings.add_violation(Promise::NoCrash, format!("node {number}: {failure}"));
+                findings.add_violation(Promise::NoCrash, format!("node {}: {failure}", usage.name));
             }
         }
     }

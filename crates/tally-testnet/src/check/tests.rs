@@ -100,7 +100,7 @@ impl Fixture {
                 was_held: false,
                 liveness: Liveness::Required,
                 delay_reason: None,
-                timeline: Some(Timeline::new(Conditions::new(4))),
+                timelines: vec![Timeline::new(Conditions::new(4))],
                 archive_error: None,
                 node_usage: Vec::new(),
                 crowd: None,
@@ -131,7 +131,7 @@ impl Fixture {
     }
 
     fn add_fault(&mut self, at_ms: f64, node: u8, action: NodeAction) {
-        let timeline = self.record.timeline.as_mut().unwrap();
+        let timeline = &mut self.record.timelines[0];
         let mut conditions = timeline.get_final_conditions().clone();
         conditions.apply_action(NodeId(node), action).unwrap();
         timeline.add_change(CLOSE_TIME_MS + at_ms, conditions);
@@ -171,7 +171,7 @@ impl Fixture {
             workload: &self.workload,
             committee: &self.committee,
             round: RoundId(1),
-            manifest: &options.create_manifest(&self.workload).unwrap().into(),
+            manifest: &options.create_manifest(&self.workload, 1).unwrap().into(),
             record: &self.record,
             outcomes: &self.outcomes,
             result: result.as_ref(),
@@ -311,7 +311,7 @@ fn create_run_with_late_bid(send_at_ms: i64) -> Fixture {
     run.lose_bid();
     run.set_refusal(5, Some(Reason::Late));
     run.workload.rows[5].send_at_ms = send_at_ms;
-    run.record.timeline = None;
+    run.record.timelines.clear();
     run.record.crowd = Some(CrowdRecord {
         uplink: "16".parse().ok(),
         pages: Vec::new(),
@@ -389,7 +389,7 @@ fn other_generators_rows_bound_the_curve() {
 #[test]
 fn result_is_required_only_of_a_quorum_of_share_holders() {
     let get_liveness = |run: &Fixture, without_share: NodeSet| {
-        let timeline = run.record.timeline.as_ref().unwrap();
+        let timeline = &run.record.timelines[0];
         timeline.get_liveness(&run.committee, NodeSet::default(), without_share, 0.0)
     };
     let mut run = Fixture::new();

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use futures_util::future::try_join_all;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_protocol::{NodeId, RoundId};
 use tokio::sync::watch;
 
-use super::LocalCommittee;
+use super::{LocalCommittee, LocalOptions};
 use crate::conditions::Conditions;
 use crate::monitor::Monitor;
 use crate::progress::Progress;
@@ -17,31 +17,49 @@ use crate::workload::{Action, Anchor, Fault, NodeName, WorkloadError};
 use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
 
 /// Refuses faults that cannot be applied, before anything is started.
-pub(super) fn validate_faults(faults: &[Fault], node_count: u8) -> Result<(), WorkloadError> {
+pub(super) fn validate_faults(
+    faults: &[Fault],
+    options: &LocalOptions,
+) -> Result<(), WorkloadError> {
+    let (node_count, process_count) = (options.node_count, options.processes_per_node);
     // With several anchors, the order of the faults is only known during the run.
     let is_ordered = faults.iter().all(|fault| fault.anchor == faults[0].anchor);
-    let mut conditions = Conditions::new(node_count.into());
+    let mut timelines = create_timelines(node_count.into(), process_count.into());
     for fault in faults {
         let fail = |cause| WorkloadError(format!("faults.csv at {} ms: {cause}", fault.at_ms));
-        for node in fault.get_numbered_nodes().iter() {
-            if node.0 > node_count {
-                return Err(fail(format!(
-                    "node {node} is not in a committee of {node_count}"
-                )));
+        for name in fault.action.get_names() {
+            match name {
+                NodeName::Number(node) | NodeName::Process(node, _) if node.0 > node_count => {
+                    return Err(fail(format!(
+                        "node {node} is not in a committee of {node_count}"
+                    )));
+                }
+                NodeName::Process(_, index) if index >= process_count => {
+                    return Err(fail(format!(
+                        "process {name} does not exist with --processes-per-node {process_count}"
+                    )));
+                }
+                _ => {}
             }
-            if let (Action::Nodes(action, _), true) = (&fault.action, is_ordered) {
-                conditions.apply_action(node, *action).map_err(fail)?;
-            }
+        }
+        for (index, timeline) in timelines.iter_mut().enumerate().filter(|_| is_ordered) {
+            let action = fault.action.select_process(index);
+            timeline.add_action(0.0, &action).map_err(fail)?;
         }
     }
     Ok(())
+}
+
+fn create_timelines(node_count: usize, process_count: usize) -> Vec<Timeline> {
+    vec![Timeline::new(Conditions::new(node_count)); process_count]
 }
 
 pub(crate) struct FaultInjector<'a> {
     committee: &'a LocalCommittee,
     monitor: &'a Monitor,
     progress: &'a Progress,
-    timeline: Mutex<Timeline>,
+    /// One timeline per process index.
+    timelines: Mutex<Vec<Timeline>>,
     /// The node that `leader` last stood for.
     selected_leader: Mutex<Option<NodeId>>,
 }
@@ -52,20 +70,26 @@ impl<'a> FaultInjector<'a> {
         monitor: &'a Monitor,
         progress: &'a Progress,
     ) -> Self {
-        let conditions = Conditions::new(committee.processes.len());
-        progress.update_state(|state| state.conditions = Some(conditions.clone()));
-        let timeline = Mutex::new(Timeline::new(conditions));
+        let node_count = committee.deployment.committee.node_count();
+        progress.update_state(|state| state.conditions = Some(Conditions::new(node_count)));
         Self {
             committee,
             monitor,
             progress,
-            timeline,
+            timelines: Mutex::new(create_timelines(node_count, committee.groups.len())),
             selected_leader: Mutex::default(),
         }
     }
 
-    pub(crate) fn get_timeline(&self) -> Timeline {
-        lock_mutex(&self.timeline).clone()
+    /// Returns the timeline of each process index. The first is the coordinators'.
+    pub(crate) fn get_timelines(&self) -> Vec<Timeline> {
+        lock_mutex(&self.timelines).clone()
+    }
+
+    /// Returns the conditions that are in force on the coordinators' processes.
+    pub(crate) fn get_coordinator_conditions(&self) -> Conditions {
+        let timelines = lock_mutex(&self.timelines);
+        timelines[0].get_final_conditions().clone()
     }
 
     /// Applies `faults`, and decrements `pending_count` for each one. A fault is pending from the
@@ -112,10 +136,7 @@ impl<'a> FaultInjector<'a> {
         if let Some(node) = lock_mutex(&self.selected_leader).filter(|_| is_continuation) {
             return Ok(node);
         }
-        let running_nodes = self
-            .get_timeline()
-            .get_final_conditions()
-            .get_running_nodes();
+        let running_nodes = self.get_coordinator_conditions().get_running_nodes();
         let leader = self
             .monitor
             .fetch_leader(running_nodes)
@@ -136,62 +157,39 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn apply_fault(&self, fault: &Fault) -> Result<String> {
-        let has_leader = fault.get_names().contains(&NodeName::Leader);
+        let has_leader = fault.action.get_names().contains(&NodeName::Leader);
         let leader = if has_leader {
             Some(self.select_leader(fault).await?)
         } else {
             None
         };
-        let resolve_names = |names: &Vec<NodeName>| -> NodeSet {
-            let resolve_name = |name: &NodeName| match name {
-                NodeName::Number(node) => Some(*node),
-                NodeName::Leader => leader,
-            };
-            names.iter().filter_map(resolve_name).collect()
-        };
-        let format_nodes = |nodes: &NodeSet| {
-            nodes
-                .iter()
-                .map(|node| node.to_string())
-                .collect::<Vec<_>>()
-                .join(" ")
-        };
-
-        let mut timeline = lock_mutex(&self.timeline);
-        let mut conditions = timeline.get_final_conditions().clone();
-        let description = match &fault.action {
-            Action::Nodes(action, names) => {
-                let nodes = resolve_names(names);
-                if let Some(intermediate) = conditions.get_intermediate(*action, nodes) {
-                    timeline.add_change(get_wall_time_ms(), intermediate);
-                }
-                for node in nodes.iter() {
-                    let result = conditions.apply_action(node, *action);
-                    ensure!(
-                        result.is_ok(),
-                        WorkloadError(result.err().unwrap_or_default())
-                    );
-                    self.committee.processes[usize::from(node.0) - 1].send_action(*action);
-                }
-                format!("{action} {}", format_nodes(&nodes))
-            }
-            Action::Partition(sides) => {
-                let sides: Vec<_> = sides.iter().map(resolve_names).collect();
-                conditions.set_partition(&sides);
-                let sides: Vec<_> = sides.iter().map(format_nodes).collect();
-                if sides.is_empty() {
-                    "heal".into()
-                } else {
-                    format!("partition {}", sides.join(" | "))
+        let resolved = fault.action.map_names(|name| match name {
+            NodeName::Leader => leader.map(NodeName::Number),
+            NodeName::Number(_) | NodeName::Process(..) => Some(name),
+        });
+        let (mut timelines, time_ms) = (lock_mutex(&self.timelines), get_wall_time_ms());
+        for (index, group) in self.committee.groups.iter().enumerate() {
+            let (action, timeline) = (resolved.select_process(index), &mut timelines[index]);
+            timeline
+                .add_action(time_ms, &action)
+                .map_err(WorkloadError)?;
+            if let Action::Nodes(action, names) = action {
+                for node in names.iter().filter_map(NodeName::get_number) {
+                    group.processes[usize::from(node.0) - 1].send_action(action);
                 }
             }
-        };
-        if let Some(network) = &self.committee.network {
-            network.set_conditions(&conditions);
+            if let Some(network) = &group.network {
+                network.set_conditions(timeline.get_final_conditions());
+            }
         }
+        let conditions = timelines[0].get_final_conditions().clone();
         self.progress
-            .update_state(|state| state.conditions = Some(conditions.clone()));
-        timeline.add_change(get_wall_time_ms(), conditions);
-        Ok(format!("fault: {description}"))
+            .update_state(|state| state.conditions = Some(conditions));
+        let names = resolved.format_names();
+        Ok(match resolved {
+            Action::Nodes(action, _) => format!("fault: {action} {names}"),
+            Action::Partition(sides) if sides.is_empty() => "fault: heal".to_owned(),
+            Action::Partition(_) => format!("fault: partition {}", names.replace('|', " | ")),
+        })
     }
 }

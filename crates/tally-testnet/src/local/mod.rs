@@ -11,10 +11,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tally_protocol::{Committee, NodeId, NodeSet};
+use tally_protocol::{Committee, Manifest, NodeId, NodeSet};
 use tempfile::TempDir;
 
-use crate::deployment::{ConfigOverride, Deployment, NodeAddresses};
+use crate::deployment::{ConfigOverride, Deployment, NodeAddresses, get_process_name};
 use crate::network::{Endpoint, Network, RttRange};
 use crate::workload::{Action, Fault, NodeAction, NodeName};
 pub(crate) use injector::FaultInjector;
@@ -30,13 +30,17 @@ pub struct LocalOptions {
     #[arg(long = "nodes", default_value_t = 21)]
     #[arg(value_parser = clap::value_parser!(u8).range(2..=NodeSet::CAPACITY as i64))]
     pub node_count: u8,
+    /// Spread each node's shards over this many processes. The first also has the coordinator.
+    #[arg(long, default_value_t = 1, value_name = "COUNT")]
+    #[arg(value_parser = clap::value_parser!(u8).range(1..=i64::from(Manifest::MAX_SHARDS)))]
+    pub processes_per_node: u8,
     /// The quorum and decryption threshold [default: two thirds of the nodes, 14 of 21].
     #[arg(long)]
     pub threshold: Option<u8>,
     /// The round trip time of each link between two nodes or from clients to a node.
     #[arg(long = "rtt-ms", default_value = "30-80", value_name = "MIN-MAX")]
     pub rtt: RttRange,
-    /// Each node's link capacity in each direction, for peers and clients [default: unlimited].
+    /// Each process's link capacity in each direction, for peers and clients [default: unlimited].
     #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
     pub node_mbit: Option<u32>,
     /// Serve the API over TLS, with certificates that the committee file pins.
@@ -71,11 +75,16 @@ pub enum NodeStorage {
     Persistent(PathBuf),
 }
 
+/// The process with one index of each node. They have the same logs, and so talk to each other.
+struct ProcessGroup {
+    processes: Vec<NodeProcess>,
+    network: Option<Network>,
+}
+
 /// Running node processes and their network. Dropping it kills and reaps every process.
 pub struct LocalCommittee {
     // Fields are dropped in this order: the processes end before their files are removed.
-    processes: Vec<NodeProcess>,
-    network: Option<Network>,
+    groups: Vec<ProcessGroup>,
     deployment: Deployment,
     direct_committee: Committee,
     _ports: Vec<ReservedPort>,
@@ -90,7 +99,7 @@ impl LocalCommittee {
         storage: NodeStorage,
         log_directory: &Path,
     ) -> Result<Self> {
-        injector::validate_faults(faults, options.node_count)?;
+        injector::validate_faults(faults, options)?;
         let clock_nodes = find_clock_nodes(faults, options.node_count);
         let faketime_library = (!clock_nodes.is_empty()).then(|| find_faketime_library(options));
         let faketime_library = faketime_library.transpose()?;
@@ -112,10 +121,19 @@ impl LocalCommittee {
                 options.network_seed,
             )
         };
-        let network = needs_network.then(create_network).transpose()?;
-        let ports = reserve_ports(3 * usize::from(options.node_count))?;
-        let addresses = create_addresses(&ports, network.as_ref())
-            .context("cannot open the proxies; the open file limit may be too low")?;
+        let node_count = usize::from(options.node_count);
+        let process_count = node_count * usize::from(options.processes_per_node);
+        let ports = reserve_ports(3 * process_count)?;
+        let (mut networks, mut addresses) = (Vec::new(), vec![Vec::new(); node_count]);
+        for group_ports in ports.chunks(3 * node_count) {
+            let network = needs_network.then(create_network).transpose()?;
+            let group_addresses = create_addresses(group_ports, network.as_ref())
+                .context("cannot open the proxies; the open file limit may be too low")?;
+            for (machines, machine) in addresses.iter_mut().zip(group_addresses) {
+                machines.push(machine);
+            }
+            networks.push(network);
+        }
 
         let (directory, temporary_directory) = match storage {
             NodeStorage::Persistent(directory) => (directory, None),
@@ -130,7 +148,7 @@ impl LocalCommittee {
             }
         };
         let overrides = [
-            get_thread_settings(options.node_count)?,
+            get_thread_settings(process_count)?,
             options.overrides.clone(),
         ];
         let deployment = Deployment::create(
@@ -141,7 +159,8 @@ impl LocalCommittee {
             &overrides.concat(),
         )?;
         let mut direct_file = deployment.committee.file().clone();
-        for (member, node) in direct_file.members.iter_mut().zip(&addresses) {
+        for (member, machines) in direct_file.members.iter_mut().zip(&addresses) {
+            let node = &machines[0];
             member.api_url = member
                 .api_url
                 .replace(&node.api_address, &node.api_listen.to_string());
@@ -149,26 +168,28 @@ impl LocalCommittee {
 
         std::fs::create_dir_all(log_directory)?;
         let launcher = std::env::current_exe()?;
-        let mut programs = options.programs.iter().cycle();
-        let start_process = |node| {
-            NodeProcess::start(ProcessOptions {
-                launcher: launcher.clone(),
-                program: programs.next().unwrap_or(&launcher).clone(),
-                directory: deployment.get_node_directory(node),
-                log_path: log_directory.join(format!("node-{node}.log")),
-                faketime_library: faketime_library
-                    .clone()
-                    .filter(|_| clock_nodes.contains(node)),
-            })
+        let start_group = |(process_index, network)| {
+            let mut programs = options.programs.iter().cycle();
+            let start_process = |node| {
+                let name = get_process_name(node, process_index);
+                NodeProcess::start(ProcessOptions {
+                    launcher: launcher.clone(),
+                    program: programs.next().unwrap_or(&launcher).clone(),
+                    directory: deployment.get_process_directory(node, process_index),
+                    log_path: log_directory.join(format!("node-{name}.log")),
+                    faketime_library: faketime_library
+                        .clone()
+                        .filter(|_| clock_nodes.contains(node)),
+                    name,
+                })
+            };
+            let processes = deployment.committee.nodes().iter().map(start_process);
+            let processes = processes.collect::<Result<_>>()?;
+            Ok(ProcessGroup { processes, network })
         };
+        let groups = networks.into_iter().enumerate().map(start_group);
         Ok(Self {
-            processes: deployment
-                .committee
-                .nodes()
-                .iter()
-                .map(start_process)
-                .collect::<Result<_>>()?,
-            network,
+            groups: groups.collect::<Result<_>>()?,
             direct_committee: Committee::new(direct_file)?,
             deployment,
             _ports: ports,
@@ -186,29 +207,28 @@ impl LocalCommittee {
         &self.direct_committee
     }
 
-    /// Returns what each node has used so far.
+    /// Returns what each process has used so far, ordered by process index and then by node.
     pub fn get_usage(&self) -> Vec<NodeUsage> {
-        self.processes.iter().map(NodeProcess::get_usage).collect()
+        let processes = self.groups.iter().flat_map(|group| &group.processes);
+        processes.map(NodeProcess::get_usage).collect()
     }
 
-    /// Returns an error if a node has stopped without being killed.
+    /// Returns an error if a process has stopped without being killed.
     pub fn check_processes(&self) -> Result<()> {
-        for (usage, number) in self.get_usage().into_iter().zip(1..) {
+        for usage in self.get_usage() {
             if let Some(failure) = usage.failure {
-                bail!("node {number}: {failure}");
+                bail!("node {}: {failure}", usage.name);
             }
         }
         Ok(())
     }
 
-    /// Kills every node and returns what each one used.
+    /// Kills every process and returns what each one used.
     pub fn stop(&mut self) -> Vec<NodeUsage> {
-        self.processes
-            .iter_mut()
-            .for_each(NodeProcess::request_stop);
-        self.processes
-            .iter_mut()
-            .for_each(NodeProcess::wait_for_exit);
+        for stop_process in [NodeProcess::request_stop, NodeProcess::wait_for_exit] {
+            let groups = self.groups.iter_mut();
+            (groups.flat_map(|group| &mut group.processes)).for_each(stop_process);
+        }
         self.get_usage()
     }
 }
@@ -244,10 +264,10 @@ fn create_addresses(
 }
 
 /// Gives the committee two workers per core, so that no core idles when a third of it is down.
-fn get_thread_settings(node_count: u8) -> Result<Vec<ConfigOverride>> {
-    let (core_count, node_count) = (crate::get_core_count(), usize::from(node_count));
-    let worker_count = (2 * core_count).div_ceil(node_count);
-    let network_thread_count = core_count.div_ceil(node_count).min(4);
+fn get_thread_settings(process_count: usize) -> Result<Vec<ConfigOverride>> {
+    let core_count = crate::get_core_count();
+    let worker_count = (2 * core_count).div_ceil(process_count);
+    let network_thread_count = core_count.div_ceil(process_count).min(4);
     Ok(vec![
         format!("worker_count={worker_count}").parse()?,
         format!("network_thread_count={network_thread_count}").parse()?,
@@ -258,13 +278,13 @@ fn find_clock_nodes(faults: &[Fault], node_count: u8) -> NodeSet {
     let faults = faults
         .iter()
         .filter(|f| matches!(f.action, Action::Nodes(NodeAction::Clock(_), _)));
-    let names: Vec<_> = faults.flat_map(Fault::get_names).collect();
-    let is_named =
-        |node| names.contains(&NodeName::Leader) || names.contains(&NodeName::Number(node));
-    (1..=node_count)
-        .map(NodeId)
-        .filter(|node| is_named(*node))
-        .collect()
+    let is_named = |node: &NodeId| {
+        faults.clone().any(|fault| {
+            fault.get_numbered_nodes().contains(*node)
+                || fault.action.get_names().contains(&NodeName::Leader)
+        })
+    };
+    (1..=node_count).map(NodeId).filter(is_named).collect()
 }
 
 fn find_faketime_library(options: &LocalOptions) -> Result<PathBuf> {

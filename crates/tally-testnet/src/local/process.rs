@@ -16,11 +16,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tally_node::{IDENTITY_FILE_NAME, NodeConfig};
+use tally_node::NodeConfig;
 
 use super::damage::{corrupt_files, tear_files};
 use super::directories::{copy_directory, empty_directory};
-use crate::deployment::NODE_CONFIG_FILE_NAME;
+use crate::deployment::{NODE_CONFIG_FILE_NAME, get_key_file_name};
 use crate::lock_mutex;
 use crate::workload::NodeAction;
 
@@ -42,9 +42,11 @@ pub fn execute_as_child(parent_id: u32, program: &Path, arguments: &[OsString]) 
     anyhow::Error::from(error).context(format!("cannot run {}", program.display()))
 }
 
-/// What one node's processes used, across restarts.
+/// What one process of a node used, across restarts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeUsage {
+    /// The node's number, such as `3`, or `3.2` for a further process.
+    pub name: String,
     /// The sum of user and system time.
     pub cpu_seconds: f64,
     /// The highest resident set size.
@@ -55,6 +57,7 @@ pub struct NodeUsage {
 
 /// How to start one node.
 pub(super) struct ProcessOptions {
+    pub(super) name: String,
     /// The `tally` program that runs `testnet exec`.
     pub(super) launcher: PathBuf,
     pub(super) program: PathBuf,
@@ -74,7 +77,10 @@ pub(super) struct NodeProcess {
 impl NodeProcess {
     pub(super) fn start(options: ProcessOptions) -> Result<Self> {
         let config = NodeConfig::load(&options.directory.join(NODE_CONFIG_FILE_NAME))?;
-        let usage = Arc::default();
+        let usage = Arc::new(Mutex::new(NodeUsage {
+            name: options.name.clone(),
+            ..NodeUsage::default()
+        }));
         let (actions, receiver) = mpsc::channel();
         actions.send(NodeAction::Clock(0))?;
         actions.send(NodeAction::Restart)?;
@@ -181,7 +187,7 @@ impl Supervisor {
             NodeAction::Wipe => empty_directory(data, None)?,
             NodeAction::Corrupt => corrupt_files(data)?,
             NodeAction::Tear => tear_files(data).and_then(|()| tear_files(keys))?,
-            NodeAction::WipeKeys => empty_directory(keys, Some(IDENTITY_FILE_NAME))?,
+            NodeAction::WipeKeys => empty_directory(keys, Some(get_key_file_name(&self.config)))?,
             NodeAction::Clock(offset_ms) if self.options.faketime_library.is_some() => {
                 let temporary_path = self.get_clock_path().with_extension("new");
                 fs::write(&temporary_path, format!("{:+.3}\n", offset_ms as f64 / 1e3))?;

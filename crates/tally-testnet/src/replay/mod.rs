@@ -23,12 +23,12 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::deployment::Deployment;
 use crate::history::{HISTORY_FILE_NAME, RowEvidence, create_history, write_inventories};
-use crate::local::{FaultInjector, LocalCommittee, NodeStorage};
+use crate::local::{FaultInjector, LocalCommittee, NodeStorage, NodeUsage};
 use crate::monitor::Monitor;
 use crate::progress::{Progress, Stage};
 use crate::run::{ARCHIVE_FILE_NAME, Run, RunRecord};
 use crate::summary::Summary;
-use crate::timeline::Liveness;
+use crate::timeline::{Liveness, Timeline};
 use crate::workload::Workload;
 use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
 use crowd::Crowd;
@@ -62,15 +62,24 @@ pub async fn replay_workload(
 ) -> Result<(Run, Summary)> {
     options.crowd.validate()?;
     crate::local::raise_open_file_limit();
-    let manifest = options.round.create_manifest(&workload)?;
+    let running = options
+        .committee_directory
+        .as_deref()
+        .map(Deployment::load)
+        .transpose()?;
+    let process_count = running.as_ref().map_or(
+        options.local.processes_per_node,
+        Deployment::get_max_process_count,
+    );
+    let manifest = options.round.create_manifest(&workload, process_count)?;
     let directory = options.output_directory.clone();
     output::clear_output_directory(&directory)?;
-    let (mut local, deployment) = match &options.committee_directory {
-        Some(committee_directory) => {
+    let (mut local, deployment) = match running {
+        Some(deployment) => {
             if !workload.faults.is_empty() {
                 progress.add_message("faults.csv is not applied to a running committee".into());
             }
-            (None, Deployment::load(committee_directory)?)
+            (None, deployment)
         }
         None => {
             let local = start_local_committee(&workload, options)?;
@@ -101,6 +110,7 @@ pub async fn replay_workload(
             deployment: &deployment,
             monitor: &monitor,
         },
+        shard_count: manifest.shard_count.get().into(),
         local: local.as_ref(),
         injector: local
             .as_ref()
@@ -166,6 +176,7 @@ struct Replay<'a> {
     options: &'a ReplayOptions,
     progress: &'a Progress,
     exchange: Exchange<'a>,
+    shard_count: usize,
     local: Option<&'a LocalCommittee>,
     injector: Option<FaultInjector<'a>>,
     /// Set when the schedule is fixed, which releases the faults that are relative to the close.
@@ -219,7 +230,7 @@ impl Replay<'_> {
             generator,
             crowd: self.options.crowd,
             preparation_s: self.options.preparation_s,
-            local_node_count: self.local.map_or(0, |_| committee.node_count()),
+            local_node_count: self.local.map_or(0, |local| local.get_usage().len()),
             progress: self.progress,
         };
         let run_round = async {
@@ -346,7 +357,7 @@ impl Replay<'_> {
             delay_reason: self
                 .progress
                 .update_state(|state| state.delay_reason.clone()),
-            timeline: None,
+            timelines: Vec::new(),
             archive_error: None,
             node_usage: Vec::new(),
             crowd,
@@ -359,7 +370,7 @@ impl Replay<'_> {
                 .await?;
             wait_until(|| *self.pending_fault_count.borrow() == 0).await;
         }
-        record.timeline = self.injector.as_ref().map(FaultInjector::get_timeline);
+        record.timelines = self.get_timelines();
         if result.is_some() && !self.options.skip_archive && record.generator.number == 1 {
             let download = self.download_archive(round.id()).await;
             record.archive_error = download.err().map(|error| format!("{error:#}"));
@@ -469,8 +480,7 @@ impl Replay<'_> {
             .as_ref()
             .map_or(committee.nodes(), |injector| {
                 injector
-                    .get_timeline()
-                    .get_final_conditions()
+                    .get_coordinator_conditions()
                     .find_quorum(committee.threshold())
                     .unwrap_or_default()
             });
@@ -486,9 +496,15 @@ impl Replay<'_> {
         sleep(tally_history::ERASURE_TIMEOUT).await;
     }
 
+    /// Returns the faults so far of each process index that has a log, or nothing if they are unknown.
+    fn get_timelines(&self) -> Vec<Timeline> {
+        let timelines = self.injector.iter().flat_map(FaultInjector::get_timelines);
+        timelines.take(self.shard_count).collect()
+    }
+
     /// Returns what the promises say about a result under the faults that are in force.
     fn get_liveness(&self) -> Liveness {
-        let Some((injector, local)) = self.injector.as_ref().zip(self.local) else {
+        let Some(local) = self.local else {
             return Liveness::Required;
         };
         let committee = &self.exchange.deployment.committee;
@@ -498,20 +514,32 @@ impl Replay<'_> {
             .iter()
             .filter(|status| !status.has_key_share && status.phase < Phase::Claiming);
         let without_share: NodeSet = without_share.map(|status| status.node).collect();
-        let usage = committee.nodes().iter().zip(local.get_usage());
-        let crashed = usage
-            .filter(|(_, usage)| usage.failure.is_some())
-            .map(|(node, _)| node);
+        let usage = local.get_usage();
         let keys_time_ms = self
             .exchange
             .monitor
             .find_phase_time(committee.file().first_round, Phase::Bidding);
-        injector.get_timeline().get_liveness(
-            committee,
-            crashed.collect(),
-            without_share,
-            keys_time_ms.unwrap_or(f64::MAX),
-        )
+        let groups = self
+            .get_timelines()
+            .into_iter()
+            .zip(usage.chunks(committee.node_count()));
+        let get_group_liveness = |(index, (timeline, usage)): (usize, (Timeline, &[NodeUsage]))| {
+            let usage = committee.nodes().iter().zip(usage);
+            let crashed = usage.filter(|(_, usage)| usage.failure.is_some());
+            timeline.get_liveness(
+                committee,
+                crashed.map(|(node, _)| node).collect(),
+                // Only coordinators have key shares.
+                if index == 0 {
+                    without_share
+                } else {
+                    NodeSet::default()
+                },
+                keys_time_ms.unwrap_or(f64::MAX),
+            )
+        };
+        let liveness = groups.enumerate().map(get_group_liveness).max();
+        liveness.unwrap_or(Liveness::Required)
     }
 
     /// Waits for the last fault, and then for the result for as long as one can be expected. The
@@ -556,10 +584,7 @@ impl Replay<'_> {
             .injector
             .as_ref()
             .map_or_else(NodeSet::default, |injector| {
-                let running_nodes = injector
-                    .get_timeline()
-                    .get_final_conditions()
-                    .get_running_nodes();
+                let running_nodes = injector.get_coordinator_conditions().get_running_nodes();
                 self.exchange
                     .deployment
                     .committee

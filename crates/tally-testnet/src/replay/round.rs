@@ -1,5 +1,6 @@
 //! Acts as the exchange: builds the manifest, opens the round and extends it.
 
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,9 @@ const PROPOSAL_INTERVAL: Duration = Duration::from_secs(5);
 /// The terms of a round that a workload does not state.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct RoundOptions {
+    /// The number of shards [default: one for each of a node's processes].
+    #[arg(long = "shards", value_name = "COUNT")]
+    pub shard_count: Option<NonZeroU8>,
     /// A lane with fewer bids is withheld.
     #[arg(long, default_value_t = Manifest::DEFAULT_MIN_BIDS)]
     pub min_bids: u32,
@@ -56,8 +60,9 @@ impl RoundOptions {
         SigningKey::from_seed(&hash("tally v1 testnet carrier", &(self.carrier_seed, id)).0)
     }
 
-    /// Returns the valid manifest of `workload`, with a `close_time` of 0.
-    pub fn create_manifest(&self, workload: &Workload) -> Result<Manifest> {
+    /// Returns the valid manifest of `workload`, with a `close_time` of 0, for nodes with up to
+    /// `process_count` processes.
+    pub fn create_manifest(&self, workload: &Workload, process_count: u8) -> Result<Manifest> {
         // A roster cannot be empty.
         let placeholder = ["carrier".to_owned()];
         let ids = if workload.carrier_ids.is_empty() {
@@ -76,6 +81,8 @@ impl RoundOptions {
             outage_hold_ms: self.outage_hold_ms,
             claim_period_ms: self.claim_period_ms,
             min_bids: self.min_bids,
+            shard_count: (self.shard_count.or(NonZeroU8::new(process_count)))
+                .unwrap_or(NonZeroU8::MIN),
             step_count: Manifest::DEFAULT_STEP_COUNT,
             steps_per_element: self
                 .steps_per_element

@@ -24,7 +24,7 @@ pub struct RunRecord {
     pub close_time: Timestamp,
     /// The carriers that were sent.
     pub generator: Generator,
-    /// The largest offset of a node's clock that is not in `timeline`.
+    /// The largest offset of a node's clock that is not in `timelines`.
     pub clock_skew_ms: u32,
     /// The highest round trip time of a link without faults.
     pub max_rtt_ms: u32,
@@ -45,11 +45,11 @@ pub struct RunRecord {
     pub liveness: Liveness,
     /// What a node last said that the round is waiting for.
     pub delay_reason: Option<String>,
-    /// The applied faults, or `None` for a committee whose faults are unknown.
-    pub timeline: Option<Timeline>,
+    /// The applied faults of each process index that has a log. It is empty if they are unknown.
+    pub timelines: Vec<Timeline>,
     /// Why the archive could not be downloaded.
     pub archive_error: Option<String>,
-    /// What each local node used.
+    /// What each local process used.
     pub node_usage: Vec<NodeUsage>,
     /// What the clients did, with `--clients separate`.
     pub crowd: Option<CrowdRecord>,
@@ -69,11 +69,11 @@ pub struct Run {
 }
 
 impl Run {
-    /// Returns whether a quorum ran and was connected throughout second `at_s`, as far as is known.
+    /// Returns whether a quorum of each log ran and was connected throughout second `at_s`, as far as is known.
     pub(crate) fn has_quorum(&self, at_s: i64) -> bool {
         let start_ms = self.record.close_time.0 as f64 + at_s as f64 * 1e3;
         let threshold = self.round.committee().threshold();
-        (self.record.timeline.iter())
+        (self.record.timelines.iter())
             .flat_map(|timeline| timeline.list_conditions(start_ms, start_ms + 1e3))
             .all(|conditions| conditions.find_quorum(threshold).is_some())
     }

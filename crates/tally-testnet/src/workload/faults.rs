@@ -22,8 +22,10 @@ pub enum Anchor {
 /// An entry of the `nodes` column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeName {
-    /// The node with this number.
+    /// Every process of the node with this number.
     Number(NodeId),
+    /// One process of a node, by its index. Index 0 has the coordinator, and is written `.1`.
+    Process(NodeId, u8),
     /// The node that is to propose the next block.
     Leader,
 }
@@ -32,7 +34,17 @@ impl NodeName {
     pub(crate) fn get_number(&self) -> Option<NodeId> {
         match self {
             Self::Number(node) => Some(*node),
-            Self::Leader => None,
+            Self::Process(..) | Self::Leader => None,
+        }
+    }
+}
+
+impl std::fmt::Display for NodeName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Number(node) => write!(formatter, "{node}"),
+            Self::Process(node, index) => write!(formatter, "{node}.{}", index + 1),
+            Self::Leader => formatter.write_str("leader"),
         }
     }
 }
@@ -60,7 +72,7 @@ pub enum NodeAction {
     Wipe,
     /// Restore the key directory from the snapshot.
     RollbackKeys,
-    /// Remove everything but the identity from the key directory.
+    /// Remove everything but the identity or the machine key from the key directory.
     WipeKeys,
     /// Overwrite sectors of the segments and the commit log.
     Corrupt,
@@ -109,6 +121,46 @@ pub enum Action {
     Partition(Vec<Vec<NodeName>>),
 }
 
+impl Action {
+    /// Returns this action with each name replaced by `map_name`'s value, or removed without one.
+    pub(crate) fn map_names(&self, map_name: impl Fn(NodeName) -> Option<NodeName>) -> Self {
+        let map_list =
+            |names: &Vec<NodeName>| names.iter().copied().filter_map(&map_name).collect();
+        match self {
+            Self::Nodes(action, names) => Self::Nodes(*action, map_list(names)),
+            Self::Partition(sides) => Self::Partition(sides.iter().map(map_list).collect()),
+        }
+    }
+
+    /// Returns what this action does to the processes with `process_index`, by node number.
+    pub(crate) fn select_process(&self, process_index: usize) -> Self {
+        self.map_names(|name| match name {
+            NodeName::Process(node, index) => {
+                (usize::from(index) == process_index).then_some(NodeName::Number(node))
+            }
+            NodeName::Number(_) | NodeName::Leader => Some(name),
+        })
+    }
+
+    /// Returns every node or process that the action names.
+    pub fn get_names(&self) -> Vec<NodeName> {
+        match self {
+            Self::Nodes(_, names) => names.clone(),
+            Self::Partition(sides) => sides.concat(),
+        }
+    }
+
+    /// Returns the value of the `nodes` column.
+    pub(crate) fn format_names(&self) -> String {
+        let format_list =
+            |names: &Vec<NodeName>| Vec::from_iter(names.iter().map(NodeName::to_string)).join(" ");
+        match self {
+            Self::Nodes(_, names) => format_list(names),
+            Self::Partition(sides) => Vec::from_iter(sides.iter().map(format_list)).join("|"),
+        }
+    }
+}
+
 /// One row of `faults.csv`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fault {
@@ -121,20 +173,14 @@ pub struct Fault {
 }
 
 impl Fault {
-    /// Returns every node that the fault names.
-    pub fn get_names(&self) -> Vec<NodeName> {
-        match &self.action {
-            Action::Nodes(_, names) => names.clone(),
-            Action::Partition(sides) => sides.concat(),
-        }
-    }
-
-    /// Returns the nodes that the fault names by number.
+    /// Returns the nodes that the fault names by number, whole or in part.
     pub fn get_numbered_nodes(&self) -> NodeSet {
-        self.get_names()
-            .iter()
-            .filter_map(NodeName::get_number)
-            .collect()
+        let get_node = |name| match name {
+            NodeName::Number(node) | NodeName::Process(node, _) => Some(node),
+            NodeName::Leader => None,
+        };
+        let names = self.action.get_names();
+        names.into_iter().filter_map(get_node).collect()
     }
 }
 
@@ -156,11 +202,6 @@ pub fn read_faults(path: &Path) -> Result<Vec<Fault>, WorkloadError> {
 
 /// Writes `faults` to the fault file at `path`.
 pub(super) fn write_faults(path: &Path, faults: &[Fault]) -> csv::Result<()> {
-    let format_names = |names: &Vec<NodeName>| {
-        let numbers = names.iter().map(NodeName::get_number);
-        let names = numbers.map(|node| node.map_or("leader".to_owned(), |node| node.to_string()));
-        Vec::from_iter(names).join(" ")
-    };
     let records = faults.iter().map(|fault| {
         let (action, value) = match &fault.action {
             Action::Nodes(NodeAction::Slow(value), _) => ("slow".into(), Some(i64::from(*value))),
@@ -169,10 +210,7 @@ pub(super) fn write_faults(path: &Path, faults: &[Fault]) -> csv::Result<()> {
             Action::Partition(sides) if sides.is_empty() => ("heal".into(), None),
             Action::Partition(_) => ("partition".into(), None),
         };
-        let nodes = match &fault.action {
-            Action::Nodes(_, names) => format_names(names),
-            Action::Partition(sides) => Vec::from_iter(sides.iter().map(format_names)).join("|"),
-        };
+        let nodes = fault.action.format_names();
         let phase = match fault.anchor {
             Anchor::Phase(phase) => Some(phase),
             Anchor::Close => None,
@@ -251,33 +289,53 @@ fn parse_fault(record: &FaultRecord) -> Result<Fault, String> {
         "heal" => Action::Partition(Vec::new()),
         _ => return Err(format!("action {action:?} is unknown")),
     };
-    let fault = Fault {
+    let names = action.get_names();
+    let are_overlapping = |first: NodeName, second: NodeName| match (first, second) {
+        (NodeName::Number(whole), NodeName::Process(node, _))
+        | (NodeName::Process(node, _), NodeName::Number(whole)) => whole == node,
+        _ => first == second,
+    };
+    let is_repeated = |index: usize| {
+        let mut earlier_names = names[..index].iter();
+        earlier_names.any(|earlier| are_overlapping(*earlier, names[index]))
+    };
+    if (1..names.len()).any(is_repeated) {
+        return Err(format!("nodes {nodes:?} names a node twice"));
+    }
+    Ok(Fault {
         anchor,
         at_ms: *at_ms,
         action,
-    };
-    let names = fault.get_names();
-    if (1..names.len()).any(|index| names[..index].contains(&names[index])) {
-        return Err(format!("nodes {nodes:?} names a node twice"));
-    }
-    Ok(fault)
+    })
 }
 
-/// Parses node numbers, ranges such as `15-21`, and `leader`, separated by spaces.
+/// Parses a node number or a range such as `15-21`, with an optional process such as `.2`.
+fn parse_range(text: &str) -> Option<impl Iterator<Item = NodeName>> {
+    let (range, process_index) = match text.split_once('.') {
+        Some((range, number)) => (range, Some(number.parse::<u8>().ok()?.checked_sub(1)?)),
+        None => (text, None),
+    };
+    let (first, last) = range.split_once('-').unwrap_or((range, range));
+    let (first, last) = (first.parse::<u8>().ok()?, last.parse::<u8>().ok()?);
+    let create_name = move |node| {
+        process_index.map_or(NodeName::Number(node), |index| {
+            NodeName::Process(node, index)
+        })
+    };
+    ((1..=last).contains(&first) && usize::from(last) <= NodeSet::CAPACITY)
+        .then(|| (first..=last).map(NodeId).map(create_name))
+}
+
+/// Parses node numbers, ranges, processes and `leader`, separated by spaces.
 fn parse_names(text: &str) -> Result<Vec<NodeName>, String> {
     let mut names = Vec::new();
     for name in text.split_whitespace() {
-        let (first, last) = name.split_once('-').unwrap_or((name, name));
-        match (first.parse::<u8>(), last.parse::<u8>()) {
-            (Ok(first @ 1..), Ok(last))
-                if first <= last && usize::from(last) <= NodeSet::CAPACITY =>
-            {
-                names.extend((first..=last).map(NodeId).map(NodeName::Number));
-            }
-            _ if name == "leader" => names.push(NodeName::Leader),
-            _ => {
+        match parse_range(name) {
+            Some(range) => names.extend(range),
+            None if name == "leader" => names.push(NodeName::Leader),
+            None => {
                 return Err(format!(
-                    "node {name:?} is neither a node number, a range nor leader"
+                    "node {name:?} is neither a node number, a range, a process such as 3.2 nor leader"
                 ));
             }
         }
@@ -289,13 +347,13 @@ fn parse_names(text: &str) -> Result<Vec<NodeName>, String> {
     }
 }
 
-/// Parses a list of nodes that does not name the leader.
+/// Parses a list of nodes that does not name the leader or a process.
 pub(crate) fn parse_node_numbers(text: &str) -> Result<NodeSet, String> {
     let numbers: Option<_> = parse_names(text)?
         .iter()
         .map(NodeName::get_number)
         .collect();
-    numbers.ok_or_else(|| "expected node numbers, not leader".to_owned())
+    numbers.ok_or_else(|| "expected node numbers, not leader or a process".to_owned())
 }
 
 #[cfg(test)]
@@ -331,9 +389,16 @@ mod tests {
     }
 
     #[test]
+    fn process_name_selects_one_process_of_its_node() {
+        let faults = parse_rows("0,partition,1.1 2-3.2|1.2 4,,\n").unwrap();
+        let format_selection = |index| faults[0].action.select_process(index).format_names();
+        assert_eq!([0, 1, 2].map(format_selection), ["1|4", "2 3|1 4", "|4"]);
+    }
+
+    #[test]
     fn faults_survive_a_round_trip() {
         let rows = "5,heal,,,\n-5,partition,1 2|leader,,\n0,clock,3,-1000,decrypting\n\
-                    7,slow,4-6,200,\n9,wipe_keys,1,,\n";
+                    7,slow,4-6,200,\n9,wipe_keys,1,,\n9,kill,1.1 2-3.2 4,,\n";
         let (expected, directory) = (parse_rows(rows).unwrap(), tempfile::tempdir().unwrap());
         let path = directory.path().join("faults.csv");
         write_faults(&path, &expected).unwrap();
@@ -345,6 +410,9 @@ mod tests {
         let cases = [
             ("0,melt,1,,", "action \"melt\""),
             ("0,kill,0,,", "node \"0\""),
+            ("0,kill,1.0,,", "node \"1.0\""),
+            ("0,kill,1.2.3,,", "node \"1.2.3\""),
+            ("0,kill,1.2 1,,", "twice"),
             ("0,kill,,,", "empty list"),
             ("0,slow,1,,", "value \"\" of slow"),
             ("0,partition,1 2|2,,", "twice"),
