@@ -142,8 +142,14 @@ def hash_lane_results(manifest: Manifest, lanes: list[LaneResult]) -> bytes:
     curves = compute_merkle_root(
         [compute_hash("tally v2 lane result", encode(lane)) for lane in lanes]
     )
-    summaries = map(_encode_lane_summary, lanes)
-    return compute_hash("tally v2 lane results", encode(len(lanes), U32), *summaries, curves)
+    lane_count, summaries = encode(len(lanes), U32), [_encode_lane_summary(each) for each in lanes]
+    if not isinstance(manifest, TermsV5):
+        return compute_hash("tally v2 lane results", lane_count, *summaries, curves)
+    groups = (summaries[index : index + 8] for index in range(0, len(lanes), 8))
+    leaves = [
+        compute_hash("tally v5 lane summaries", encode(len(group), U32), *group) for group in groups
+    ]
+    return compute_hash("tally v5 lane results", lane_count, compute_merkle_root(leaves), curves)
 
 
 def _encode_lane_summary(lane: LaneResult) -> bytes:

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::hash;
 use crate::merkle::{MerkleTree, compute_root};
 use crate::{
-    Certificate, Digest, LaneIndex, LaneResult, LaneStatus, ResultError, ResultSummary,
+    Certificate, Digest, Format, LaneIndex, LaneResult, LaneStatus, ResultError, ResultSummary,
     VerifiedRound,
 };
 
@@ -80,9 +80,31 @@ impl LaneSummaries {
     }
 
     /// Returns [`ResultSummary::lanes`].
-    pub(crate) fn get_digest(&self) -> Digest {
-        hash("tally v2 lane results", self)
+    pub(crate) fn get_digest(&self, format: Format) -> Digest {
+        if format < Format::V5 {
+            return hash("tally v2 lane results", self);
+        }
+        let groups = self.build_group_tree().root().unwrap_or(Digest([0; 32]));
+        hash_lane_results(self.lanes.len() as u32, groups, self.curves)
     }
+
+    /// Builds the tree whose leaves are the [`hash_summary_group`] of [`LANES_PER_GROUP`] lanes each.
+    pub(crate) fn build_group_tree(&self) -> MerkleTree {
+        let groups = self.lanes.chunks(LANES_PER_GROUP);
+        MerkleTree::new(groups.map(hash_summary_group).collect())
+    }
+}
+
+/// The number of consecutive lanes whose summaries one Merkle path proves.
+pub(crate) const LANES_PER_GROUP: usize = 8;
+
+pub(crate) fn hash_summary_group(summaries: &[LaneSummary]) -> Digest {
+    hash("tally v5 lane summaries", summaries)
+}
+
+/// Returns [`ResultSummary::lanes`] from version 5 on, given the roots of both trees.
+pub(crate) fn hash_lane_results(lane_count: u32, groups: Digest, curves: Digest) -> Digest {
+    hash("tally v5 lane results", &(lane_count, groups, curves))
 }
 
 /// A result without its curves, which are 99% of its bytes.
@@ -102,7 +124,7 @@ impl ResultOverview {
         if summary.round != round.id() {
             return Err(ResultError::Mismatch("bids"));
         }
-        if summary.lanes != self.summaries.get_digest() {
+        if summary.lanes != self.summaries.get_digest(round.manifest().format) {
             return Err(ResultError::Mismatch("lane results"));
         }
         Ok(())

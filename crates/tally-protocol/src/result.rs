@@ -130,7 +130,7 @@ impl ClosedSet {
     fn hash_lanes(&self, lanes: &[LaneResult]) -> Digest {
         match self.format {
             Format::V1 => hash("tally v1 lane results", lanes),
-            _ => LaneSummaries::new(lanes).get_digest(),
+            format => LaneSummaries::new(lanes).get_digest(format),
         }
     }
 }

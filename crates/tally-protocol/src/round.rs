@@ -16,7 +16,7 @@ use crate::encoding::{deserialize_bounded, hash};
 use crate::signature::verify_signatures;
 use crate::{
     CarrierIndex, Certificate, CertificateError, Committee, Digest, Format, LaneIndex, Manifest,
-    ManifestError, NodeSet, PublicKey, Reason, RoundId, ShardIndex, Signature, SigningKey,
+    ManifestError, NodeId, NodeSet, PublicKey, Reason, RoundId, ShardIndex, Signature, SigningKey,
     Statement, Submission, SubmissionHeader,
 };
 
@@ -243,6 +243,14 @@ impl VerifiedRound {
     /// Returns the committee that signs the statements about the items of the carrier with `key`.
     pub fn get_carrier_committee(&self, key: &PublicKey) -> &Committee {
         self.get_shard_committee(self.get_carrier_shard(key))
+    }
+
+    /// Returns whether `node` signs for its shards with delegated keys. Otherwise it signs with its
+    /// identity, so its shards can run only in its coordinator's process.
+    pub fn has_delegated_keys(&self, node: NodeId) -> bool {
+        let index = usize::from(node.0).checked_sub(1);
+        let keys = index.and_then(|index| self.certified.keys.statement.shard_keys.get(index));
+        keys.is_some_and(|keys| !keys.is_empty())
     }
 
     /// Returns the key with which the node with `identity` signs in the committee of `shard`. That is

@@ -53,6 +53,7 @@ fn signature_verifies_only_in_its_own_round_and_shard() {
             let key = round.derive_shard_key(&identity, shard);
             assert_eq!(committee.find_node(&key.public_key()), Some(node));
             assert_eq!(key.public_key() == identity.public_key(), node.0 == 2);
+            assert_eq!(round.has_delegated_keys(node), node.0 != 2);
             assert!(node.0 == 2 || delegated_keys.insert(key.public_key()));
             let signed = Signed::new(committee, node, &key, record.clone());
             assert!(signed.verify(round.committee()).is_err());
