@@ -5,7 +5,7 @@ use tally_protocol::ItemId;
 
 use crate::JobOutput;
 use crate::checkpoint::FinalPlan;
-use crate::coordinator::ManifestCheck;
+use crate::coordinator::{HashedPart, ManifestCheck};
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
@@ -13,6 +13,7 @@ use crate::ingress::Screened;
 use crate::job::IntoJobOutput;
 use crate::ledger::VerifiedDealing;
 use crate::log::LoadedRecords;
+use crate::shard_replica::VerifiedResult;
 
 /// Defines [`Output`], an enum for each part, and the conversion from each variant's type.
 macro_rules! define_output {
@@ -55,6 +56,12 @@ define_output! {
         PartialDecryption(PartialDecryptionOutput),
         Decryption(DecryptionOutput),
         Walks(Walks),
+    }
+    ShardReplica(ShardReplicaOutput) {
+        Result(VerifiedResult),
+    }
+    ShardTracker(ShardTrackerOutput) {
+        SummaryPart(HashedPart),
     }
 }
 

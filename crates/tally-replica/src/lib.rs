@@ -9,8 +9,9 @@
 //! | `shard` | `ingress`, `execution`, `close` | Per bid: admits it, verifies it, adds it to its lane and returns its receipt. Seals the set. |
 //! | `coordinator` | `ledger`, `dkg`, `decryption`, `checkpoint` | Per round: answers the exchange, generates the keys, holds the close after an outage, decrypts the totals, and ends the round |
 //!
-//! The shard and the coordinator exchange only the values of `seam`. A [`Replica`] runs both on one log.
-//! [`CoordinatorReplica`] and [`ShardReplica`] run them on a log each, up to the closed set of bids.
+//! The shard and the coordinator exchange only the values of `seam`. In a round with one shard, a [`Replica`]
+//! runs both on one log. With several, it runs only the coordinator, each shard is a [`ShardReplica`] on a log
+//! of its own, and the host carries a [`ControlReport`] and a [`ShardReport`] between them. A [`Driver`] is either.
 
 mod archive_plan;
 mod ballot;
@@ -25,9 +26,9 @@ mod consensus;
 mod consensus_types;
 mod context;
 mod coordinator;
-mod coordinator_replica;
 mod decryption;
 mod dkg;
+mod driver;
 mod ended;
 mod execution;
 #[cfg(test)]
@@ -45,6 +46,7 @@ mod message;
 mod peers;
 mod refusal;
 mod replica;
+mod report;
 mod resolver;
 mod seam;
 mod shard;
@@ -64,7 +66,7 @@ pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
 pub use coordinator::MAX_ENDED_ROUNDS;
-pub use coordinator_replica::CoordinatorReplica;
+pub use driver::Driver;
 pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
 pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};
 pub use host::{
@@ -75,12 +77,12 @@ pub use ingress::read_omissions;
 pub use job::{Job, JobOutput};
 pub use message::{
     Acknowledgement, Deadline, DowntimeReport, Envelope, Heartbeat, Message, MonotonicTime, Offer,
-    UptimeReport,
+    SummaryId, UptimeReport,
 };
 pub use replica::Replica;
+pub use report::{ControlReport, ReportError, ShardReport};
 pub use resolver::Resolver;
-pub use seam::{ControlReport, ShardReport};
-pub use shard_replica::{ShardConfig, ShardReplica};
+pub use shard_replica::ShardReplica;
 pub use source::{BatchSource, CacheKey, CacheWrite};
 pub use summary::{Summary, SummaryStatement};
 pub use tally_crypto::Backend;

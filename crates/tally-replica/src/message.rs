@@ -8,11 +8,13 @@ use tally_crypto::PointBytes;
 use tally_crypto::bid::{Solution, Trail};
 use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use tally_protocol::{
-    Certificate, Checkpoint, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus, Signature,
-    Signed, Statement, Timestamp,
+    Certificate, Checkpoint, Digest, ItemKind, NodeId, PublishedResult, ReceiptDelay, RoundId,
+    RoundStatus, ShardIndex, Signature, Signed, Statement, StatusCertificate, Timestamp,
 };
 
-use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
+use crate::{
+    Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport, SummaryStatement,
+};
 
 /// A close of bidding or of claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -77,7 +79,8 @@ pub struct Heartbeat {
     pub is_bulk_down: bool,
     /// What the sender has measured for the open deadline.
     pub uptime: Option<UptimeReport>,
-    /// The sender's view of the round, once it has caught up.
+    /// The sender's view of the round, once it has caught up. A shard replica sends the first status of its
+    /// latest certificate.
     pub status: Option<Arc<Signed<RoundStatus>>>,
     /// The sender's receipt delay, if that is unusual.
     pub receipt_delay: Option<Arc<Signed<ReceiptDelay>>>,
@@ -114,6 +117,15 @@ pub struct DowntimeReport {
     pub measured_at: Timestamp,
     /// The downtime until then.
     pub downtime_ms: u64,
+}
+
+/// Names the summary of one set of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct SummaryId {
+    /// The shard.
+    pub shard: ShardIndex,
+    /// The set.
+    pub kind: ItemKind,
 }
 
 /// A message between replicas of one round.
@@ -196,6 +208,52 @@ pub enum Message {
     Downtime(DowntimeReport),
     /// The sender has released its share set of every chunk.
     SharesReady,
+    /// The placements of the firms' machines. Hosts exchange this, and replicas ignore it.
+    Placements(Vec<u8>),
+    /// A shard replica's signature on its summary of a closed set.
+    SummarySignature {
+        /// The signature.
+        signed: Signed<SummaryStatement>,
+        /// Whether the sender repeats it, because it still lacks the certificate.
+        needs_certificate: bool,
+    },
+    /// The reply to a repeated [`Message::SummarySignature`].
+    SummaryCertificate(Arc<Certificate<SummaryStatement>>),
+    /// Asks a coordinator for [`Message::SummaryIndex`], as soon as it has that summary.
+    GetSummaryIndex(SummaryId),
+    /// The sender has this certified summary.
+    SummaryIndex {
+        /// The summary.
+        id: SummaryId,
+        /// The signatures of its shard's replicas.
+        certificate: Arc<Certificate<SummaryStatement>>,
+        /// See [`Summary::part_digests`](crate::Summary::part_digests).
+        part_digests: Vec<Digest>,
+    },
+    /// Asks a coordinator for [`Message::SummaryPart`].
+    GetSummaryPart {
+        /// The summary.
+        id: SummaryId,
+        /// The index of the part.
+        index: u32,
+    },
+    /// One part of a certified summary.
+    SummaryPart {
+        /// The summary.
+        id: SummaryId,
+        /// The index of the part.
+        index: u32,
+        /// The part.
+        bytes: Bytes,
+    },
+    /// Asks a shard replica for [`Message::Status`].
+    GetStatus,
+    /// The latest status certificate that the sender has.
+    Status(Arc<StatusCertificate>),
+    /// Asks a shard replica for [`Message::Result`].
+    GetResult,
+    /// The round's certified result.
+    Result(Arc<PublishedResult>),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -234,6 +292,8 @@ impl Envelope {
             | Message::Trails(_)
             | Message::ChunkShares { .. }
             | Message::Outcomes { .. }
+            | Message::SummaryPart { .. }
+            | Message::Result(_)
             | Message::BackfillReply(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,

@@ -182,6 +182,12 @@ impl Peers {
         self.quorum_round_trip
     }
 
+    /// Returns the round trip time to the slowest live peer.
+    pub fn get_max_round_trip(&self) -> Duration {
+        let round_trips = (self.live.iter()).filter_map(|node| self.get_round_trip(node));
+        round_trips.max().unwrap_or_default()
+    }
+
     /// Returns the [`Heartbeat::credit`] that `node` has last granted.
     pub fn get_credit(&self, node: NodeId) -> usize {
         let latest = self

@@ -4,16 +4,18 @@
 //! | Value | From | Says |
 //! |---|---|---|
 //! | [`Directive`] | The control log | Which set is open, until when, and whether it is closed. It takes effect at one position of the shard's log. |
-//! | [`ControlReport`] | This firm's coordinator | The terms, the keys, the result and the latest directive |
+//! | [`RoundState`] | This firm's coordinator | The terms, the keys and the result |
 //! | [`CloseReport`], [`ShardStatus`] | This firm's shard | Whether it had an outage and has sealed; its counts |
 //! | [`FinalDeadline`] | The coordinator | That nothing delays this node's seal |
 //! | [`ShardSource`] | The shard, on request | The accepted set, its totals and its batches |
 //!
-//! Each report is a whole state, so one that is lost, repeated or from before a restart does no harm.
+//! Between separate logs, the [reports](crate::report) carry these values.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::api::Phase;
 use tally_protocol::{
     ClosedSet, Decision, Digest, Directive, ItemKind, Manifest, PublishedResult, Timestamp,
     VerifiedRound,
@@ -60,6 +62,22 @@ impl Stage {
         matches!(self, Self::Cancelled(_))
     }
 
+    /// Returns the phase of a round with a manifest. `is_past_deadline` is whether the open set admits no more.
+    pub fn get_phase(self, is_past_deadline: bool, has_result: bool) -> Phase {
+        match self {
+            Self::Cancelled(_) => Phase::Cancelled,
+            Self::Preparing => Phase::KeyGeneration,
+            Self::Open(deadline) if deadline.kind == ItemKind::Bid => match is_past_deadline {
+                true => Phase::Closing,
+                false => Phase::Bidding,
+            },
+            _ if !has_result => Phase::Decrypting,
+            Self::ClaimsClosed => Phase::Concluding,
+            _ if is_past_deadline => Phase::Concluding,
+            _ => Phase::Claiming,
+        }
+    }
+
     /// Returns the directive that puts a shard into this stage. `is_released` applies to open bids.
     pub fn to_directive(self, is_released: bool) -> Option<Directive> {
         Some(match self {
@@ -91,32 +109,25 @@ impl From<Directive> for Stage {
     }
 }
 
-/// What a coordinator tells its firm's shards.
+/// What a shard knows of the round besides its own log.
 #[derive(Clone, Default)]
-pub struct ControlReport {
-    /// The state of the control log.
-    pub(crate) directive: Option<Directive>,
+pub(crate) struct RoundState {
     /// The adopted manifest, and its close of bidding including extensions.
-    pub(crate) terms: Option<(Arc<Manifest>, Timestamp)>,
+    pub terms: Option<(Arc<Manifest>, Timestamp)>,
     /// The certified round, from the log or from an earlier run.
-    pub(crate) round: Option<Arc<VerifiedRound>>,
+    pub round: Option<Arc<VerifiedRound>>,
     /// The close of bidding after every ordered extension, while the log is being replayed.
-    pub(crate) ordered_close_time: Option<Timestamp>,
+    pub ordered_close_time: Option<Timestamp>,
+    /// From when a shard that has a log of its own and cannot take bids has downtime.
+    pub opened_at: Option<Timestamp>,
     /// The certified result, which claims are checked against.
-    pub(crate) result: Option<Arc<PublishedResult>>,
+    pub result: Option<Arc<PublishedResult>>,
 }
 
-impl ControlReport {
-    pub(crate) fn manifest(&self) -> Option<&Manifest> {
+impl RoundState {
+    pub fn manifest(&self) -> Option<&Manifest> {
         Some(&self.terms.as_ref()?.0)
     }
-}
-
-/// What a shard tells its firm's coordinator.
-#[derive(Clone, Copy, Default)]
-pub struct ShardReport {
-    pub(crate) close: Option<CloseReport>,
-    pub(crate) status: ShardStatus,
 }
 
 /// No hold and no undecided amendment can move this deadline any more, so this node may seal it.
@@ -124,7 +135,7 @@ pub struct ShardReport {
 pub(crate) struct FinalDeadline(pub Deadline);
 
 /// Whether a shard had an outage at a deadline.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Outage {
     /// The deadline has not come, or too few nodes have reported or voted on it.
     #[default]
@@ -136,7 +147,7 @@ pub(crate) enum Outage {
 }
 
 /// The state of a shard's open set.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CloseReport {
     pub deadline: Deadline,
     /// When admission ends. For claims, time without a quorum moves that past `deadline`.
@@ -145,6 +156,7 @@ pub(crate) struct CloseReport {
     /// Whether the shard's log has a quorum's seals of `deadline`.
     pub is_sealed: bool,
     /// The time with a quorum since the close of bidding.
+    #[borsh(skip)]
     pub quorum_uptime: Duration,
 }
 
@@ -160,7 +172,7 @@ impl CloseReport {
 }
 
 /// A shard's part of [`NodeStatus`](tally_protocol::api::NodeStatus).
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ShardStatus {
     /// The end of the claim period when the shard last had a quorum.
     pub claim_deadline: Option<Timestamp>,

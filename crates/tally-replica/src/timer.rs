@@ -83,6 +83,13 @@ pub(crate) enum Timer {
     /// The weak certificates of unordered batches are stored.
     CertificateWrite,
 
+    /// A shard replica repeats its signature on a summary.
+    SummarySignature,
+    /// A coordinator asks its peers for a summary, or its request for a part times out.
+    SummaryRequest,
+    /// A shard replica asks a peer for the status certificate or the result.
+    DocumentRequest,
+
     /// Partial decryptions are drafted for the bids accepted so far.
     DecryptionDraft,
     /// This node repeats that it has released its decryption shares.

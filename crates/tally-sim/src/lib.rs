@@ -29,7 +29,6 @@ mod network;
 mod queue;
 mod report;
 mod scenario;
-mod shards;
 mod simulation;
 mod topology;
 mod workload;
@@ -42,7 +41,6 @@ pub use scenario::{
     Damage, Fault, FaultEnd, Milestone, RoundPlan, Scenario, ScheduledFault, SyncSide, Trigger,
     select_nodes,
 };
-pub use shards::{Amendment, LogId, MachineFault, MachineFaultKind, ShardScenario};
 pub use tally_history::{Promise, Violation};
 
 type Random = rand_chacha::ChaCha8Rng;
@@ -70,18 +68,12 @@ fn catch_panic(run: impl FnOnce() -> Result<Report, Violation>) -> Result<Report
 
 /// Runs the scenario that `seed` generates. The error says how to reproduce the failure.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
-    (Scenario::generate(seed).run()).map_err(|violation| describe_failure(seed, "", &violation))
+    (Scenario::generate(seed).run()).map_err(|violation| describe_failure(seed, &violation))
 }
 
-/// Like [`run_seed`], for the [`ShardScenario`] that `seed` generates.
-pub fn run_shard_seed(seed: u64) -> Result<Report, String> {
-    let result = ShardScenario::generate(seed).run();
-    result.map_err(|violation| describe_failure(seed, "--shards ", &violation))
-}
-
-fn describe_failure(seed: u64, options: &str, violation: &Violation) -> String {
+fn describe_failure(seed: u64, violation: &Violation) -> String {
     let command = format!(
-        "cargo run --release -p tally-sim -- {options}--first-seed {seed} --count 1 --log tally=info"
+        "cargo run --release -p tally-sim -- --first-seed {seed} --count 1 --log tally=info"
     );
     format!("seed {seed}: {violation}\n  reproduce: {command}")
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 
 use tally_protocol::Digest;
-use tally_sim::{Report, Scenario, ShardScenario, run_seed, run_shard_seed};
+use tally_sim::{Report, Scenario, run_seed};
 use tracing_subscriber::EnvFilter;
 
 /// The allocator of the node.
@@ -47,9 +47,6 @@ struct Arguments {
     /// Print a hash of each passing seed's messages. A refactoring must not change any.
     #[arg(long)]
     print_digests: bool,
-    /// Simulate coordinators and 1 to 4 shards on separate logs, up to the closed set of bids.
-    #[arg(long, conflicts_with = "minimize")]
-    shards: bool,
 }
 
 /// Runs the scenario of a seed.
@@ -65,13 +62,9 @@ fn main() -> ExitCode {
         log,
         minimize,
         print_digests,
-        shards,
     } = Arguments::parse();
-    let run: RunSeed = if shards { run_shard_seed } else { run_seed };
-    let describe_seed = |seed| match shards {
-        true => format!("{:?}", ShardScenario::generate(seed)),
-        false => format!("{:?}", Scenario::generate(seed)),
-    };
+    let run: RunSeed = run_seed;
+    let describe_seed = |seed| format!("{:?}", Scenario::generate(seed));
     let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
     if let Some(text) = filter {
         seeds.retain(|seed| describe_seed(*seed).contains(&text));

@@ -93,7 +93,12 @@ pub(super) fn find_deadline(
         (stored.max(reported).max(extended)).unwrap_or(create_deadline(round.manifest().close_time))
     });
     let is_usable = |earlier: &Deadline| !ledger.is_closed(earlier.kind);
-    ledger.deadline().max(earlier.filter(is_usable))
+    // A shard's own log gets an extension later than its coordinator, and never while it has no quorum. It
+    // suspends the blocks after its seals, so a bid that is admitted meanwhile still counts.
+    let directed = (control.terms.as_ref())
+        .filter(|_| control.opened_at.is_some() && !ledger.is_closed(ItemKind::Bid))
+        .map(|(_, close_time)| create_deadline(*close_time));
+    (ledger.deadline().max(directed)).max(earlier.filter(is_usable))
 }
 
 /// Returns the expiry of the bids if peers have opened that set, and this node's ledger has not. A node

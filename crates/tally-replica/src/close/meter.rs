@@ -80,7 +80,12 @@ impl UptimeMeter {
     }
 
     pub fn count_quorum_time(&mut self, context: &Context, log: &Log) {
-        let (now, has_quorum) = (context.now.monotonic, log.connectivity.has_quorum);
+        self.count_time(context, log, log.connectivity.has_quorum);
+    }
+
+    /// Like [`Self::count_quorum_time`], for a caller that decides whether the node `has_quorum`.
+    pub fn count_time(&mut self, context: &Context, log: &Log, has_quorum: bool) {
+        let now = context.now.monotonic;
         self.interval = now - self.last_update.replace(now).unwrap_or(now);
         let quorum_time = match std::mem::replace(&mut self.had_quorum, has_quorum) && has_quorum {
             true => self.get_running_time(context),

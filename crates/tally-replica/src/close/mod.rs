@@ -38,21 +38,26 @@ pub(crate) use self::meter::UptimeMeter;
 use self::opening::Opening;
 use self::outage::OutageMonitor;
 use self::uptime::Uptime;
-use crate::clock::get_interval;
+use crate::clock::{get_interval, subtract_duration};
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::log::Log;
-use crate::seam::{CloseReport, ControlReport, FinalDeadline, Outage, Stage};
+use crate::seam::{CloseReport, FinalDeadline, Outage, RoundState, Stage};
 use crate::shard::ShardLedger;
 use crate::{Deadline, DowntimeReport, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
 
+/// The time for a host to start a shard's log once the round is certified. It is not downtime.
+const SHARD_START_ALLOWANCE: Duration = Duration::from_secs(5);
+/// That allowance ends this long before the close, so a log that has not started by then has an outage.
+const MIN_SHARD_PERIOD: Duration = Duration::from_secs(2);
+
 /// The parts of the shard that the close depends on.
 pub(crate) struct Environment<'a> {
     pub ledger: &'a ShardLedger,
-    pub control: &'a ControlReport,
+    pub control: &'a RoundState,
     pub log: &'a Log,
 }
 
@@ -219,6 +224,15 @@ impl Close {
             true => (self.synchronized_at).min(self.opening.get_allowance_end(deadline)),
             false => self.synchronized_at,
         }
+    }
+
+    /// Returns from when shards with logs of their own have downtime. It takes the place of
+    /// [`Self::update_set`] once a round with several shards is certified.
+    pub fn get_opening_time(&self, close_time: Timestamp) -> Timestamp {
+        let stored = self.stored_uptimes.iter().map(Uptime::available_at).max();
+        let start = stored.unwrap_or(self.get_measurement_start(close_time));
+        let limit = subtract_duration(close_time, MIN_SHARD_PERIOD);
+        (start + SHARD_START_ALLOWANCE).min(limit).max(start)
     }
 
     fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {

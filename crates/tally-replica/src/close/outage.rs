@@ -60,6 +60,9 @@ impl OutageMonitor {
         has_sealed: bool,
     ) {
         let (peers, deadline) = (&log.peers, meter.uptime.deadline);
+        if let Some(start) = control.opened_at.filter(|_| self.last_available.is_none()) {
+            meter.uptime.raise_start(start);
+        }
         meter.count_quorum_time(context, log);
         let elapsed = meter.interval();
         self.update_availability(context, peers, &mut meter.uptime, is_serving, elapsed);

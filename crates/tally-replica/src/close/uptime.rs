@@ -59,6 +59,20 @@ impl Uptime {
         context.write(Write::Uptime(encode_versioned(self).into()));
     }
 
+    pub fn available_at(&self) -> Timestamp {
+        self.available_at
+    }
+
+    /// Counts no time before `start` as downtime. It is for a node that has not been available in this run.
+    pub fn raise_start(&mut self, start: Timestamp) {
+        if start > self.available_at {
+            self.available_at = start;
+            if start >= self.deadline.time {
+                self.mark_outage();
+            }
+        }
+    }
+
     pub fn mark_outage(&mut self) {
         self.downtime_ms = OUTAGE_DOWNTIME.as_millis() as u64;
     }

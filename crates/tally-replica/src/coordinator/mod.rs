@@ -11,6 +11,7 @@ mod hold;
 mod shards;
 mod status;
 mod status_certifier;
+mod summaries;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,15 +19,17 @@ use std::sync::Arc;
 use tally_crypto::threshold::KeyShare;
 use tally_protocol::{
     Certificate, Checkpoint, Digest, Directive, NodeId, PublishedResult, Record, RoundId, Signed,
-    Timestamp, VerifiedRound,
+    StatusCertificate, Timestamp, VerifiedRound,
 };
 
 use self::approval::Approval;
 pub(crate) use self::approval::ManifestCheck;
 use self::hold::{Hold, HoldTimer};
-pub(crate) use self::shards::ShardTracker;
+pub(crate) use self::shards::{Relays, ShardTracker};
 pub use self::status::MAX_ENDED_ROUNDS;
+pub(crate) use self::status::create_log_status;
 use self::status_certifier::StatusCertifier;
+pub(crate) use self::summaries::HashedPart;
 use crate::checkpoint::{Checkpointer, FinalPlan};
 use crate::context::Context;
 use crate::decryption::Decryption;
@@ -34,7 +37,7 @@ use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::job_output::CoordinatorOutput;
 use crate::ledger::{ExtensionPreview, Ledger, VerifiedDealing};
 use crate::log::{Log, Position};
-use crate::seam::{CloseReport, ControlReport, FinalDeadline, ShardSource};
+use crate::seam::{CloseReport, FinalDeadline, RoundState, ShardSource};
 use crate::{ArchivePlan, Batch, BatchId, Directory, Message, StoredState};
 
 pub(crate) struct Coordinator {
@@ -108,14 +111,31 @@ impl Coordinator {
         self.ledger.get_directive()
     }
 
-    pub fn get_control_report(&self) -> ControlReport {
+    /// Returns the certified round if its shards have logs of their own.
+    pub fn get_sharded_round(&self) -> Option<&Arc<VerifiedRound>> {
+        let round = (self.ledger.round.as_ref()).or(self.checkpointer.round.as_ref());
+        round.filter(|round| round.shard_count().get() > 1)
+    }
+
+    /// Returns the latest checkpoint that this node knows of.
+    pub fn get_latest_checkpoint(&self) -> Option<&Certificate<Checkpoint>> {
+        (self.checkpointer.received_end.as_ref())
+            .or(self.checkpointer.endorsements.certificate())
+            .or(self.checkpoints.last())
+    }
+
+    pub fn status_certificate(&self) -> Option<&StatusCertificate> {
+        self.status_certifier.certificate()
+    }
+
+    pub fn get_round_state(&self) -> RoundState {
         let stored_result = || self.checkpointer.plan.as_ref()?.result.clone();
-        ControlReport {
-            directive: self.get_directive(),
+        RoundState {
             terms: (self.ledger.terms.as_ref())
                 .map(|terms| (terms.manifest.clone(), terms.close_time)),
             round: self.get_round(),
             ordered_close_time: self.extension_preview.close_time(),
+            opened_at: None,
             result: self.decryption.result.clone().or_else(stored_result),
         }
     }
@@ -255,14 +275,15 @@ impl Coordinator {
         is_final.then_some(FinalDeadline(report?.deadline))
     }
 
-    /// Votes on the close of `shards` that have logs of their own. On a shared log, the shard's votes
-    /// are also the coordinator's.
+    /// Votes on the close of `shards` that have logs of their own, and collects their summaries. On a
+    /// shared log, the shard's votes are also the coordinator's.
     pub fn close_shards(&mut self, context: &mut Context, log: &Log, shards: &mut ShardTracker) {
         let report = shards.update_close(context, log, &self.ledger);
         let final_deadline = self.handle_close_report(context, report);
         if let Some(report) = report.filter(|_| log.is_current()) {
             shards.publish_votes(context, &self.ledger, &report, final_deadline);
         }
+        shards.collect_summaries(context, log, &self.ledger);
     }
 
     /// Erases the secrets of an abandoned attempt, or of a round that needs no further decryption.

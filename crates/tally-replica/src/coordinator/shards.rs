@@ -6,49 +6,115 @@
 //! after an outage of any shard, and a seal once every shard has sealed the final deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU8;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::{Decision, NodeSet, Record, RecordBody, ShardIndex, Signed};
+use tally_protocol::{
+    Decision, ItemKind, NodeId, NodeSet, Record, RecordBody, ShardIndex, Signed, VerifiedRound,
+};
 
+use super::summaries::{HashedPart, SummaryExchange};
 use crate::close::UptimeMeter;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::log::Log;
-use crate::seam::{CloseReport, FinalDeadline, Outage, ShardReport, ShardStatus};
-use crate::{Deadline, UptimeReport};
+use crate::report::KINDS;
+use crate::seam::{CloseReport, FinalDeadline, Outage, ShardStatus};
+use crate::summary::ShardSummaries;
+use crate::{Deadline, Message, ShardReport, SummaryId, UptimeReport};
+
+/// A replica whose report has not changed for this long is taken to be down.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The coordinators that have relayed each decision. Their records can be read before the round is known.
+#[derive(Default)]
+pub(crate) struct Relays(BTreeMap<(ShardIndex, Decision), NodeSet>);
+
+impl Relays {
+    /// Takes any synced record. A decision is a fact, so it needs no order.
+    pub fn add_record(&mut self, record: &Signed<Record>) {
+        if let RecordBody::Decision(shard, decision) = record.statement.body {
+            (self.0.entry((shard, decision)).or_default()).insert(record.signer);
+        }
+    }
+}
 
 pub(crate) struct ShardTracker {
-    /// The latest report of this firm's replica of each shard.
-    reports: Vec<ShardReport>,
+    round: Arc<VerifiedRound>,
+    /// The latest report of this firm's replica of each shard, and the monotonic time of its arrival.
+    reports: BTreeMap<ShardIndex, (ShardReport, Duration)>,
+    /// The sum of the replicas' statuses when all of them were last running and caught up.
+    counts: ShardStatus,
     /// The decisions that those replicas have reported in this run.
     reported: BTreeSet<(ShardIndex, Decision)>,
-    /// The coordinators that have relayed each decision.
-    relays: BTreeMap<(ShardIndex, Decision), NodeSet>,
+    pub relays: Relays,
     /// The decisions on the whole round that this node has voted for in this run.
     votes: BTreeSet<Decision>,
-    /// Counts the control log's time with a quorum since it has held the round.
+    /// Counts the time since the control log has held the round.
     hold_meter: Option<UptimeMeter>,
     uptime_records: Vec<Bytes>,
+    exchange: SummaryExchange,
+    pub summaries: ShardSummaries,
 }
 
 impl ShardTracker {
-    pub fn new(shard_count: NonZeroU8, uptime_records: Vec<Bytes>) -> Self {
+    pub fn new(round: Arc<VerifiedRound>, relays: Relays, uptime_records: Vec<Bytes>) -> Self {
         Self {
-            reports: vec![ShardReport::default(); shard_count.get().into()],
+            summaries: ShardSummaries::new(round.shard_count()),
+            round,
+            reports: BTreeMap::new(),
+            counts: ShardStatus::default(),
             reported: BTreeSet::new(),
-            relays: BTreeMap::new(),
+            relays,
             votes: BTreeSet::new(),
             hold_meter: None,
             uptime_records,
+            exchange: SummaryExchange::default(),
         }
     }
 
-    /// Returns the sum of the local replicas' statuses.
-    pub fn get_status(&self) -> ShardStatus {
-        let statuses = self.reports.iter().map(|report| report.status);
+    fn sum_statuses(&self) -> ShardStatus {
+        let statuses = self.reports.values().map(|(report, _)| report.status);
         statuses.fold(ShardStatus::default(), ShardStatus::combine)
+    }
+
+    /// Returns the sum of the firm's replicas' statuses. The counts of items stand still while a replica is
+    /// down or catches up, since another firm's sum would then reveal the count of that shard.
+    pub fn get_status(&self) -> ShardStatus {
+        let current = self.sum_statuses();
+        ShardStatus {
+            claim_deadline: current.claim_deadline,
+            is_resuming: current.is_resuming,
+            diverged_height: current.diverged_height,
+            ..self.counts
+        }
+    }
+
+    /// Returns the peers that have sent a wrong part of a summary.
+    pub fn get_faulty_nodes(&self) -> NodeSet {
+        self.exchange.faulty_nodes
+    }
+
+    /// Names the shards whose seals or summaries the round waits for.
+    pub fn get_delay_reason(&self, context: &Context, ledger: &Ledger) -> Option<String> {
+        let describe = |what: &str, is_done: &dyn Fn(ShardIndex) -> bool| {
+            let shards = self.round.list_shards().filter(|shard| !is_done(*shard));
+            let shards = Vec::from_iter(shards.map(|shard| shard.to_string()));
+            (!shards.is_empty())
+                .then(|| format!("waiting for {what} of shard {}", shards.join(", ")))
+        };
+        match (ledger.deadline(), ledger.is_closed(ItemKind::Claim)) {
+            (Some(deadline), _) if context.get_time() >= deadline.time => {
+                describe("the seal", &|shard| {
+                    self.is_sealed(context, shard, deadline)
+                })
+            }
+            (_, are_claims_closed) => describe("the certified summary", &|shard| {
+                let kind = KINDS[usize::from(are_claims_closed)];
+                (self.exchange.get_summary(SummaryId { shard, kind })).is_some()
+            }),
+        }
     }
 
     /// Returns [`Heartbeat::uptime`](crate::Heartbeat::uptime), from which a restarted peer resumes the hold.
@@ -58,36 +124,91 @@ impl ShardTracker {
 
     /// Takes the `report` of this firm's replica of `shard`, and relays its new decisions.
     pub fn handle_report(&mut self, context: &mut Context, shard: ShardIndex, report: ShardReport) {
-        let Some(latest) = self.reports.get_mut(usize::from(shard.0)) else {
+        if shard.0 >= self.round.shard_count().get() {
             return;
-        };
-        *latest = report;
+        }
         for decision in report.close.iter().flat_map(CloseReport::list_decisions) {
             if self.reported.insert((shard, decision)) {
                 context.publish_record(RecordBody::Decision(shard, decision));
             }
         }
-    }
-
-    /// Takes any synced record. A decision is a fact, so it needs no order.
-    pub fn add_record(&mut self, record: &Signed<Record>) {
-        if let RecordBody::Decision(shard, decision) = record.statement.body {
-            (self.relays.entry((shard, decision)).or_default()).insert(record.signer);
+        for (kind, summary) in KINDS.into_iter().zip(&report.summaries) {
+            (self.exchange).add_report(&self.round, SummaryId { shard, kind }, summary);
+        }
+        let draft = &report.summaries[ItemKind::Bid as usize].summary;
+        self.summaries.set_draft(shard, draft.0.clone());
+        self.reports.insert(shard, (report, context.now.monotonic));
+        let sum = self.sum_statuses();
+        if !sum.is_resuming
+            && (self.round.list_shards()).all(|shard| self.is_running(context, shard))
+        {
+            self.counts = sum;
         }
     }
 
-    fn iterate_shards(&self) -> impl Iterator<Item = ShardIndex> + use<> {
-        (0..self.reports.len() as u8).map(ShardIndex)
+    /// Handles `message`, or returns it if it is not about a summary.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        message: Message,
+    ) -> Option<Message> {
+        (self.exchange).handle_message(context, &self.round, peer, message)
+    }
+
+    pub fn handle_hashed_part(&mut self, part: HashedPart) {
+        self.exchange.handle_hashed_part(part);
+    }
+
+    /// Fetches the missing summaries of the closed sets, and hands the certified ones to [`Self::summaries`].
+    pub fn collect_summaries(&mut self, context: &mut Context, log: &Log, ledger: &Ledger) {
+        let is_needed = |kind: &ItemKind| ledger.is_closed(*kind) && !ledger.is_cancelled();
+        for kind in KINDS.into_iter().filter(is_needed) {
+            for shard in self.round.list_shards() {
+                let (id, is_running) = (SummaryId { shard, kind }, self.is_running(context, shard));
+                match self.exchange.get_summary(id) {
+                    Some(summary) => self.summaries.set_certified(shard, summary.clone()),
+                    None => {
+                        (self.exchange).request_summary(context, log.peers.live(), id, is_running)
+                    }
+                }
+            }
+        }
+        self.exchange.exchange_parts(context, log.peers.live());
+    }
+
+    fn is_running(&self, context: &Context, shard: ShardIndex) -> bool {
+        (self.reports.get(&shard))
+            .is_some_and(|(_, time)| context.now.monotonic < *time + REPORT_TIMEOUT)
     }
 
     fn is_known(&self, context: &Context, shard: ShardIndex, decision: Decision) -> bool {
-        let relay_count = (self.relays.get(&(shard, decision))).map_or(0, |nodes| nodes.len());
+        let relay_count = (self.relays.0.get(&(shard, decision))).map_or(0, |nodes| nodes.len());
         self.reported.contains(&(shard, decision))
             || relay_count >= context.committee().weak_quorum()
     }
 
-    fn find_report(&self, shard: ShardIndex, deadline: Deadline) -> Option<CloseReport> {
-        (self.reports[usize::from(shard.0)].close).filter(|close| close.deadline == deadline)
+    fn is_sealed(&self, context: &Context, shard: ShardIndex, deadline: Deadline) -> bool {
+        self.is_known(
+            context,
+            shard,
+            Decision::Sealed(deadline.kind, deadline.time),
+        )
+    }
+
+    /// Returns whether `shard` has sealed `deadline`, or is known to have had no outage then.
+    fn is_clear(&self, context: &Context, shard: ShardIndex, deadline: Deadline) -> bool {
+        let close = self
+            .reports
+            .get(&shard)
+            .and_then(|(report, _)| report.close);
+        self.is_sealed(context, shard, deadline)
+            || close
+                .is_some_and(|close| (close.deadline, close.outage) == (deadline, Outage::RuledOut))
+    }
+
+    fn iterate_closes(&self) -> impl Iterator<Item = CloseReport> {
+        self.reports.values().filter_map(|(report, _)| report.close)
     }
 
     /// Returns the state of the round's open set, as a single shard would report it.
@@ -97,44 +218,61 @@ impl ShardTracker {
         log: &Log,
         ledger: &Ledger,
     ) -> Option<CloseReport> {
-        let deadline = ledger.deadline()?;
-        (self.hold_meter).take_if(|meter| meter.get_report().deadline != deadline);
-        if let Some(terms) = ledger.terms.as_ref().filter(|_| ledger.ballot.is_held()) {
-            let period = Duration::from_millis(terms.manifest.outage_hold_ms);
-            let meter = (self.hold_meter)
-                .get_or_insert_with(|| UptimeMeter::load(&self.uptime_records, deadline, period));
-            meter.count_quorum_time(context, log);
-            meter.write_uptime(context, !meter.is_period_over());
+        // The shards take bids while a restarted coordinator replays its log, and its status says so.
+        let ahead = self.iterate_closes().filter(|close| {
+            Some(close.deadline) > ledger.deadline() && !ledger.is_closed(close.deadline.kind)
+        });
+        if let Some(close) = ahead
+            .max_by_key(|close| close.deadline)
+            .filter(|_| !log.is_ready())
+        {
+            return Some(CloseReport {
+                outage: Outage::Undecided,
+                is_sealed: false,
+                ..close
+            });
         }
-        let is_sealed = |shard| {
-            self.is_known(
-                context,
-                shard,
-                Decision::Sealed(deadline.kind, deadline.time),
-            )
-        };
-        let is_clear = |shard| {
-            is_sealed(shard)
-                || self
-                    .find_report(shard, deadline)
-                    .is_some_and(|close| close.outage == Outage::RuledOut)
-        };
-        let reports = (self.iterate_shards()).filter_map(|shard| self.find_report(shard, deadline));
-        let uptime_ms = self
-            .get_uptime_report()
-            .map_or(0, |report| report.quorum_uptime_ms);
+        let deadline = ledger.deadline()?;
+        self.time_hold(context, log, ledger, deadline);
+        let mut shards = self.round.list_shards();
+        let uptime_ms = (self.get_uptime_report()).map_or(0, |report| report.quorum_uptime_ms);
         Some(CloseReport {
             deadline,
-            admission_end: reports
-                .map(|close| close.admission_end)
+            admission_end: (self.iterate_closes())
+                .filter_map(|close| (close.deadline == deadline).then_some(close.admission_end))
                 .fold(deadline.time, Ord::max),
             outage: match ledger.ballot.outage {
-                Outage::Undecided if self.iterate_shards().all(is_clear) => Outage::RuledOut,
+                Outage::Undecided
+                    if (shards.clone()).all(|shard| self.is_clear(context, shard, deadline)) =>
+                {
+                    Outage::RuledOut
+                }
                 outage => outage,
             },
-            is_sealed: self.iterate_shards().all(is_sealed),
+            is_sealed: shards.all(|shard| self.is_sealed(context, shard, deadline)),
             quorum_uptime: Duration::from_millis(uptime_ms),
         })
+    }
+
+    /// Counts the control log's time with a quorum during a hold. The hold does not run while a shard has not
+    /// decided on its own outage, so the exchange has the whole period after the last one has returned.
+    fn time_hold(&mut self, context: &mut Context, log: &Log, ledger: &Ledger, deadline: Deadline) {
+        (self.hold_meter).take_if(|meter| meter.get_report().deadline != deadline);
+        if ledger.ballot.is_held() {
+            let have_shards_decided = self.round.list_shards().all(|shard| {
+                self.is_clear(context, shard, deadline)
+                    || self.is_known(context, shard, Decision::Outage(deadline.time))
+            });
+            let period = Duration::from_millis(self.round.manifest().outage_hold_ms);
+            let meter = (self.hold_meter)
+                .get_or_insert_with(|| UptimeMeter::load(&self.uptime_records, deadline, period));
+            meter.count_time(
+                context,
+                log,
+                log.connectivity.has_quorum && have_shards_decided,
+            );
+            meter.write_uptime(context, !meter.is_period_over());
+        }
     }
 
     /// Publishes this node's `Hold` or seal for `close`, if one is due.
@@ -150,9 +288,7 @@ impl ShardTracker {
             time: deadline,
         } = close.deadline;
         let outage = Decision::Outage(deadline);
-        if self
-            .iterate_shards()
-            .any(|shard| self.is_known(context, shard, outage))
+        if (self.round.list_shards()).any(|shard| self.is_known(context, shard, outage))
             && self.votes.insert(outage)
         {
             context.publish_record(RecordBody::Hold {

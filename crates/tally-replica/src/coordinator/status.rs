@@ -7,8 +7,8 @@ use tally_protocol::api::{
 };
 use tally_protocol::{ItemKind, NodeSet, RoundStatus, Signed, TimeoutPhase};
 
-use super::Coordinator;
 use super::hold::Hold;
+use super::{Coordinator, ShardTracker};
 use crate::context::Context;
 use crate::log::Log;
 use crate::seam::{ShardStatus, Stage};
@@ -18,9 +18,66 @@ pub const MAX_ENDED_ROUNDS: usize = 100;
 const HOLD_REASON: &str =
     "an outage at the close holds the result; the exchange can extend, cancel or release";
 
+/// Returns the fields of a status that are about `log`. The others are those of a round without a manifest.
+pub(crate) fn create_log_status(context: &Context, log: &Log) -> NodeStatus {
+    let (live_count, threshold) = (log.peers.live().len() + 1, context.committee().threshold());
+    NodeStatus {
+        node: context.node,
+        committee: *context.round_committee.id(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        time: context.now.wall,
+        is_recovering: !log.has_reported_blocks(),
+        is_resuming: false,
+        is_admitting: false,
+        round: context.round,
+        phase: Phase::AwaitingManifest,
+        close_time: None,
+        withdrawn_lanes: Vec::new(),
+        hold: None,
+        claim_deadline: None,
+        certificate: None,
+        delay_reason: match log.has_reported_blocks() {
+            _ if live_count < threshold => Some(describe_wait(context, "live nodes", live_count)),
+            true => None,
+            false => Some("this node is catching up after a start".to_owned()),
+        },
+        height: log.consensus.height(),
+        leader: log.consensus.leader(),
+        accepted_bid_count: 0,
+        refused_count: 0,
+        accepted_claim_count: 0,
+        turned_away_carrier_count: 0,
+        verification_backlog: 0,
+        has_key_share: false,
+        confirmation_count: 0,
+        alarms: Vec::new(),
+        faulty_nodes: log.consensus.double_voters().iter().collect(),
+        peers: log.peers.get_statuses(context),
+        proposals: Vec::new(),
+        ended_rounds: Vec::new(),
+        missing_archives: Vec::new(),
+        missing_awards: Vec::new(),
+        is_disk_stalled: false,
+        lacks_succession_key: false,
+        is_direct_connection: false,
+    }
+}
+
+fn describe_wait(context: &Context, what: &str, count: usize) -> String {
+    let threshold = context.committee().threshold();
+    format!("waiting for {what}: {count} of the {threshold} needed")
+}
+
 impl Coordinator {
     /// Returns this node's view of itself and of the round.
-    pub fn get_status(&self, context: &Context, log: &Log, shard: &ShardStatus) -> NodeStatus {
+    pub fn get_status(
+        &self,
+        context: &Context,
+        log: &Log,
+        shard: &ShardStatus,
+        shards: Option<&ShardTracker>,
+    ) -> NodeStatus {
+        let own = create_log_status(context, log);
         let ledger = &self.ledger;
         let RoundStatus {
             phase,
@@ -33,6 +90,9 @@ impl Coordinator {
             self.repair.culprits,
             self.decryption.faulty_nodes,
             log.consensus.double_voters(),
+            shards
+                .map(ShardTracker::get_faulty_nodes)
+                .unwrap_or_default(),
         ];
         let faulty_nodes: NodeSet = faulty_sets.into_iter().flat_map(NodeSet::iter).collect();
         let checkpoints =
@@ -44,14 +104,8 @@ impl Coordinator {
             has_awards: false,
         });
         NodeStatus {
-            node: context.node,
-            committee: *context.committee().id(),
-            version: env!("CARGO_PKG_VERSION").to_owned(),
-            time: context.now.wall,
-            is_recovering: !log.has_reported_blocks(),
             is_admitting: (self.close)
                 .is_some_and(|close| context.get_time() < close.admission_end),
-            round: context.round,
             phase,
             close_time,
             withdrawn_lanes: self.list_withdrawn_lanes(),
@@ -63,9 +117,9 @@ impl Coordinator {
             },
             claim_deadline,
             certificate: self.status_certifier.certificate().map(encode_base64),
-            delay_reason: self.get_delay_reason(context, log, shard, phase),
-            height: log.consensus.height(),
-            leader: log.consensus.leader(),
+            delay_reason: (self.get_blocking_reason(context, log, shard))
+                .or(own.delay_reason.clone())
+                .or_else(|| self.get_delay_reason(context, shard, shards, phase)),
             accepted_bid_count: shard.accepted_bid_count as u64,
             refused_count: shard.refused_count as u64,
             accepted_claim_count: shard.accepted_claim_count as u64,
@@ -74,16 +128,10 @@ impl Coordinator {
             has_key_share: self.has_key_share() || self.has_stored_key_share(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             is_resuming: shard.is_resuming,
-            missing_archives: Vec::new(),
-            missing_awards: Vec::new(),
-            is_disk_stalled: false,
-            lacks_succession_key: false,
-            is_direct_connection: false,
             alarms: (self.get_halt_alarm(shard).into_iter())
                 .chain(self.share_monitor.get_alarm(context))
                 .collect(),
             faulty_nodes: faulty_nodes.iter().collect(),
-            peers: log.peers.get_statuses(context),
             proposals: ledger
                 .proposals
                 .iter()
@@ -91,6 +139,7 @@ impl Coordinator {
                 .chain(ledger.successors.list_statuses(context))
                 .collect(),
             ended_rounds: ended_rounds.collect(),
+            ..own
         }
     }
 
@@ -120,7 +169,7 @@ impl Coordinator {
         self.status_certifier.own_status()
     }
 
-    pub(super) fn get_round_status(&self, context: &Context, shard: &ShardStatus) -> RoundStatus {
+    pub fn get_round_status(&self, context: &Context, shard: &ShardStatus) -> RoundStatus {
         let get_deadline = |kind| {
             let deadline = self
                 .close
@@ -168,52 +217,39 @@ impl Coordinator {
         let is_past_deadline =
             (self.close).is_some_and(|close| context.get_time() >= close.admission_end);
         match (self.close).map_or(self.ledger.stage, |close| Stage::Open(close.deadline)) {
-            Stage::Cancelled(_) => Phase::Cancelled,
             Stage::Preparing if self.ledger.terms.is_none() => Phase::AwaitingManifest,
-            Stage::Preparing => Phase::KeyGeneration,
-            Stage::Open(deadline) if deadline.kind == ItemKind::Bid && is_past_deadline => {
-                Phase::Closing
-            }
-            Stage::Open(deadline) if deadline.kind == ItemKind::Bid => Phase::Bidding,
-            _ if self.get_result(context).is_none() => Phase::Decrypting,
-            Stage::ClaimsClosed => Phase::Concluding,
-            _ if is_past_deadline => Phase::Concluding,
-            _ => Phase::Claiming,
+            stage => stage.get_phase(is_past_deadline, self.get_result(context).is_some()),
         }
+    }
+
+    /// Returns what stops this node or the round whatever the phase.
+    fn get_blocking_reason(
+        &self,
+        context: &Context,
+        log: &Log,
+        shard: &ShardStatus,
+    ) -> Option<String> {
+        if let Some(alarm) = self.get_halt_alarm(shard) {
+            return Some(alarm.detail);
+        }
+        Some(match self.get_succession(log)?.signatures.len() {
+            count if count < context.committee().threshold() => {
+                describe_wait(context, "signatures on the successor", count)
+            }
+            _ => "waiting for the operators to start the committee's successor".to_owned(),
+        })
     }
 
     fn get_delay_reason(
         &self,
         context: &Context,
-        log: &Log,
         shard: &ShardStatus,
+        shards: Option<&ShardTracker>,
         phase: Phase,
     ) -> Option<String> {
         let threshold = context.committee().threshold();
-        let describe = |what: &str, count: usize| {
-            Some(format!(
-                "waiting for {what}: {count} of the {threshold} needed"
-            ))
-        };
-        if let Some(alarm) = self.get_halt_alarm(shard) {
-            return Some(alarm.detail);
-        }
-        if let Some(succession) = self.get_succession(log) {
-            return match succession.signatures.len() {
-                count if count < threshold => describe("signatures on the successor", count),
-                _ => {
-                    Some("waiting for the operators to start the committee's successor".to_owned())
-                }
-            };
-        }
-        let live_count = log.peers.live().len() + 1;
-        if live_count < threshold {
-            return describe("live nodes", live_count);
-        }
+        let describe = |what: &str, count: usize| Some(describe_wait(context, what, count));
         match phase {
-            _ if !log.has_reported_blocks() => {
-                Some("this node is catching up after a start".to_owned())
-            }
             Phase::AwaitingManifest | Phase::Bidding | Phase::Claiming => None,
             Phase::KeyGeneration => match self.ledger.key_generation.get_waiting_phase() {
                 Some((phase, done)) => {
@@ -235,6 +271,13 @@ impl Coordinator {
             },
             Phase::Closing if matches!(self.hold_timer.hold(), Hold::Held { .. }) => {
                 Some(HOLD_REASON.to_owned())
+            }
+            Phase::Closing | Phase::Decrypting | Phase::Concluding
+                if !self.ledger.voiding.is_allowed
+                    && let Some(reason) = shards
+                        .and_then(|shards| shards.get_delay_reason(context, &self.ledger)) =>
+            {
+                Some(reason)
             }
             Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
                 describe("seals", self.ledger.ballot.seals.len())

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tally_protocol::{
     CarrierIndex, Certificate, Checkpoint, Directive, ItemKind, NodeId, ReceiptDelay, Record,
-    RecordQuery, Signed,
+    RecordQuery, Signed, Timestamp,
 };
 
 pub(crate) use self::ledger::ShardLedger;
@@ -25,13 +25,13 @@ use crate::execution::Execution;
 use crate::ingress::{Ingress, StartupQueue};
 use crate::job_output::ShardOutput;
 use crate::log::{Log, Position};
-use crate::seam::{CloseReport, ControlReport, FinalDeadline, Outage, ShardStatus, Stage};
+use crate::seam::{CloseReport, FinalDeadline, Outage, RoundState, ShardStatus, Stage};
 use crate::{AcceptedItems, Batch, BatchId, Message, StoredState, UptimeReport};
 
 pub(crate) struct Shard {
     /// The ends of the earlier rounds, oldest first.
     checkpoints: Vec<Certificate<Checkpoint>>,
-    control: ControlReport,
+    control: RoundState,
     ledger: ShardLedger,
     close: Close,
     ingress: Ingress,
@@ -46,7 +46,7 @@ impl Shard {
         context: &mut Context,
         log: &Log,
         stored: &StoredState,
-        control: ControlReport,
+        control: RoundState,
     ) -> Self {
         if let Some(round) = &control.round {
             context.set_manifest(round.manifest());
@@ -89,6 +89,15 @@ impl Shard {
     /// The latest directive in the shard's log.
     pub fn directive(&self) -> Option<Directive> {
         self.ledger.directive()
+    }
+
+    pub fn stage(&self) -> Stage {
+        self.ledger.stage()
+    }
+
+    /// Returns [`RoundState::opened_at`] for the shards that take over from this one, with `close_time`.
+    pub fn get_opening_time(&self, close_time: Timestamp) -> Timestamp {
+        self.close.get_opening_time(close_time)
     }
 
     /// Returns the open deadline, unless an outage of this shard is undecided or holds it. That is all
@@ -250,7 +259,7 @@ impl Shard {
     }
 
     /// Follows the ledger and `control`, and measures the availability at the open deadline.
-    pub fn update_close(&mut self, context: &mut Context, log: &mut Log, control: ControlReport) {
+    pub fn update_close(&mut self, context: &mut Context, log: &mut Log, control: RoundState) {
         self.control = control;
         if let Some(manifest) = self.control.manifest() {
             context.set_manifest(manifest);
@@ -288,7 +297,7 @@ impl Shard {
 
     /// Verifies batches, and gives outcomes to the blocks that count.
     pub fn execute_blocks(&mut self, context: &mut Context, log: &mut Log) {
-        let ControlReport { round, result, .. } = &self.control;
+        let RoundState { round, result, .. } = &self.control;
         if let Some(round) = round {
             self.execution.start_restore(context, round);
         }
