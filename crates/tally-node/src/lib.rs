@@ -32,6 +32,7 @@ mod network;
 mod node;
 mod prefault;
 mod responder;
+mod shards;
 mod storage;
 mod succession;
 #[cfg(test)]

@@ -36,27 +36,26 @@ impl ReceivedItems {
     }
 }
 
-/// Refuses `ids` of the cancelled `round`. They are unknown if `identity` is not in its committee.
+/// Refuses `ids` of the cancelled `round`. They are unknown unless `key` is in `committee`, which is that of
+/// the items' shard.
 pub fn refuse_cancelled_items(
-    chain: &Committee,
-    identity: &SigningKey,
+    committee: &Committee,
+    key: Option<&SigningKey>,
     round: RoundId,
     kind: ItemKind,
     ids: &[ItemId],
 ) -> Answers {
-    let committee = chain.get_round_committee(round);
-    create_refuser(committee, identity, round, kind).refuse_items(ids, Cause::Cancellation)
+    create_refuser(committee, key, round, kind).refuse_items(ids, Cause::Cancellation)
 }
 
 fn create_refuser<'a>(
     committee: &'a Committee,
-    identity: &'a SigningKey,
+    key: Option<&'a SigningKey>,
     round: RoundId,
     kind: ItemKind,
 ) -> Refuser<impl FnOnce(Refusal) -> Signed<Refusal> + 'a> {
-    let signer = committee.find_node(&identity.public_key());
-    let sign =
-        signer.map(|signer| move |refusal| Signed::new(committee, signer, identity, refusal));
+    let signer = key.and_then(|key| Some((committee.find_node(&key.public_key())?, key)));
+    let sign = signer.map(|(node, key)| move |refusal| Signed::new(committee, node, key, refusal));
     Refuser { round, kind, sign }
 }
 
@@ -64,8 +63,10 @@ fn create_refuser<'a>(
 pub struct EndedItems<'a> {
     /// The round.
     pub round: &'a VerifiedRound,
-    /// The node's identity. It signs refusals only if it is in the round's committee.
-    pub identity: &'a SigningKey,
+    /// The committee of the items' shard.
+    pub committee: &'a Committee,
+    /// The node's key. It signs refusals only if it is in `committee`.
+    pub key: Option<&'a SigningKey>,
     /// The outcomes. Unless they have every block, an item without one is unknown.
     pub outcomes: &'a StoredOutcomes,
     /// The certificates of `outcomes`.
@@ -83,7 +84,7 @@ impl EndedItems<'_> {
         ids: &[ItemId],
         submission: Option<&Submission>,
     ) -> Answers {
-        let refuser = create_refuser(self.round.committee(), self.identity, self.round.id(), kind);
+        let refuser = create_refuser(self.committee, self.key, self.round.id(), kind);
         if let Some(submission) = submission
             && let Err(reason) = self.round.authenticate(submission)
         {

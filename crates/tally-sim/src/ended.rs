@@ -84,7 +84,8 @@ impl Simulation<'_> {
         let own_files = self.hosts[id].disk.get_files(round.id());
         let ended = EndedItems {
             round,
-            identity: get_node_key(id.node),
+            committee: round.committee(),
+            key: Some(get_node_key(id.node)),
             outcomes: &outcomes,
             source,
             received: &own_files.map(load_received).unwrap_or_default(),

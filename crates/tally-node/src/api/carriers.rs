@@ -20,6 +20,7 @@ use tally_replica::{AcceptedItems, read_accepted_items};
 use super::access::{Confidential, Reader};
 use super::archive::Batches;
 use super::openapi::Binary;
+use super::routing::Target;
 use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
@@ -59,17 +60,18 @@ impl Api {
     async fn list_carrier_batches(
         self: &Arc<Self>,
         round: RoundId,
-        carrier: CarrierIndex,
+        (key, carrier): (PublicKey, CarrierIndex),
         query: RecordQuery,
     ) -> HttpResult<Option<(Vec<AcceptedItems>, Batches)>> {
-        if self.has_ended(round) {
+        let slot = self.find_slot(round, Target::Carrier(key)).await?;
+        if slot.has_ended(round) {
             self.check_not_cancelled(round)?;
-            let (outcomes, files, _) = &*self.get_ended_outcomes(round).await?;
+            let (outcomes, files, _) = &*self.get_ended_outcomes(&slot, round).await?;
             let list =
                 (outcomes.has_every_accepted_item()).then(|| outcomes.list_batches(carrier, query));
             return Ok(list.zip(Some(files.clone() as Batches)));
         }
-        let call = self.inbox.call(Priority::Low, move |current| {
+        let call = slot.inbox.call(Priority::Low, move |current| {
             let list = current.replica.list_carrier_batches(carrier, query);
             let batches: Batches = current.batches.clone();
             list.filter(|_| current.replica.round() == round)
@@ -102,7 +104,7 @@ pub(super) async fn get_submissions(
     let unavailable = || create_unavailable_error("submissions", round);
     let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
     let (list, batches) = api
-        .list_carrier_batches(round, carrier, query)
+        .list_carrier_batches(round, (key, carrier), query)
         .await?
         .ok_or_else(unavailable)?;
     let reader = SubmissionReader {

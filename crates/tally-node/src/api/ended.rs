@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use tally_protocol::{Answer, Answers, PublishedEnding, RoundId};
+use tally_protocol::api::ErrorCode;
+use tally_protocol::{Answer, Answers, Committee, PublishedEnding, RoundId, SigningKey};
 use tally_replica::{EndedItems, ReceivedItems, Request, StoredOutcomes, refuse_cancelled_items};
 
 use super::Api;
 use super::sources::create_unavailable_error;
-use crate::http::HttpResult;
+use crate::http::{HttpError, HttpResult};
+use crate::network::run_blocking;
+use crate::shards::Slot;
 use crate::storage::RoundFiles;
 
 pub(super) type EndedOutcomes = (StoredOutcomes, Arc<RoundFiles>, ReceivedItems);
@@ -15,9 +18,10 @@ pub(super) type EndedOutcomes = (StoredOutcomes, Arc<RoundFiles>, ReceivedItems)
 impl Api {
     pub(super) async fn get_ended_outcomes(
         self: &Arc<Self>,
+        slot: &Slot,
         round: RoundId,
     ) -> HttpResult<Arc<EndedOutcomes>> {
-        let (api, storage) = (self.clone(), self.storage.clone());
+        let (api, storage) = (self.clone(), slot.storage.clone());
         let read = move || {
             let unavailable = || create_unavailable_error("outcomes", round);
             let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
@@ -33,10 +37,8 @@ impl Api {
             Ok((outcomes, stored.files, received))
         };
         let load = async move { api.read_disk(read).await };
-        self.get_caches(round)
-            .outcomes
-            .get_or_load(round, load)
-            .await
+        let cache_index = slot.shard().map_or(0, |shard| usize::from(shard.0) + 1);
+        self.outcomes[cache_index].get_or_load(round, load).await
     }
 
     pub(super) async fn get_ending(
@@ -56,46 +58,66 @@ impl Api {
             .await
     }
 
-    /// Answers `request` if its round has ended, unless retention has deleted its outcomes.
+    /// Returns the key with which `slot` signs in round `id`, and the committee that it signs for. A
+    /// further machine lacks the key until the coordinator has sent it.
+    async fn get_signer(
+        self: &Arc<Self>,
+        slot: &Slot,
+        id: RoundId,
+    ) -> HttpResult<(Committee, Option<SigningKey>)> {
+        let Some(shard) = slot.shard() else {
+            let committee = self.storage.get_chain().get_round_committee(id).clone();
+            return Ok((committee, self.role.identity().cloned()));
+        };
+        let (round, storage) = (&self.get_round(id).await?.0, slot.storage.clone());
+        let key = match self.role.identity() {
+            Some(identity) => Some(round.derive_shard_key(identity, shard)),
+            None => run_blocking(move || storage.read_shard_key(id)).await?,
+        };
+        Ok((round.get_shard_committee(shard).clone(), key))
+    }
+
+    /// Answers `request` if its round has ended in `slot`.
     pub(super) async fn answer_for_ended_round(
         self: &Arc<Self>,
+        slot: &Arc<Slot>,
         request: &Request,
     ) -> HttpResult<Option<Answers>> {
         let (round_id, kind, ids) = request.get_subject();
-        let chain = self.has_ended(round_id).then(|| self.storage.get_chain());
-        let Some(chain) = chain.filter(|chain| chain.get_earliest_round() <= round_id) else {
+        if !slot.has_ended(round_id) || round_id < self.storage.get_chain().get_earliest_round() {
             return Ok(None);
-        };
+        }
         self.check_not_abandoned(round_id)?;
-        let Some(identity) = self.role.identity().cloned() else {
-            return Ok(None);
-        };
-        if self.storage.get_checkpoint(round_id).is_none() {
-            return Err(create_unavailable_error("checkpoint", round_id));
-        } else if self.check_not_cancelled(round_id).is_err() {
-            let answers = refuse_cancelled_items(&chain, &identity, round_id, kind, ids);
+        let checkpoint = (slot.storage.get_checkpoint(round_id))
+            .ok_or_else(|| create_unavailable_error("checkpoint", round_id))?;
+        let (committee, key) = self.get_signer(slot, round_id).await?;
+        if checkpoint.statement.conclusion.get_cancellation().is_some() {
+            let answers = refuse_cancelled_items(&committee, key.as_ref(), round_id, kind, ids);
             return Ok(Some(answers));
-        } else if self.inventory.is_expired(round_id) {
-            return Ok(None);
+        } else if slot.inventory.is_expired(round_id) {
+            let message =
+                format!("round {round_id} has ended; its archive lists what was accepted");
+            return Err(HttpError::new(ErrorCode::RoundEnded, message));
         }
         let submission = match request {
             Request::Submit(submission) => Some(submission.clone()),
             Request::Query { .. } => None,
         };
-        let ended = self.get_ended_outcomes(round_id).await?;
-        let (round, api, ids) = (self.get_round(round_id).await?, self.clone(), ids.to_vec());
+        let ended = self.get_ended_outcomes(slot, round_id).await?;
+        let (round, slot, ids) = (self.get_round(round_id).await?, slot.clone(), ids.to_vec());
         let read = move || {
             let (outcomes, files, received) = &*ended;
             let items = EndedItems {
                 round: &round.0,
-                identity: &identity,
+                committee: &committee,
+                key: key.as_ref(),
                 outcomes,
                 source: &**files,
                 received,
             };
             let answers = items.get_answers(kind, &ids, submission.as_ref());
             if (answers.items.iter()).any(|(_, answer)| *answer == Answer::Unknown) {
-                api.storage.report_suspect_round(round_id);
+                slot.storage.report_suspect_round(round_id);
             }
             answers
         };

@@ -13,6 +13,8 @@ mod participation;
 mod progress;
 mod representation;
 mod requests;
+mod routing;
+mod shard_requests;
 mod sources;
 mod status;
 mod timings;
@@ -27,12 +29,13 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::{Committee, PublicKey, RoundId, SigningKey};
+use tally_protocol::{Committee, Manifest, PublicKey, RoundId, SigningKey};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
 use self::awards::RoundAwards;
 use self::cache::Cache;
+use self::ended::EndedOutcomes;
 pub use self::openapi::get_openapi_document;
 use self::sources::Caches;
 use self::status::StatusCache;
@@ -42,6 +45,7 @@ use crate::config::ApiConfig;
 use crate::http::{HttpError, refuse_unknown_route};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
+use crate::shards::{Shards, Slot};
 use crate::storage::Storage;
 use crate::timings::TimingStore;
 
@@ -81,13 +85,17 @@ pub(crate) struct Api {
     pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
     pub timings: TimingStore,
-    authenticator: Arc<Authenticator>,
+    pub shards: Arc<Shards>,
+    /// The control log. On a further machine, it has only `storage`.
+    main_slot: Arc<Slot>,
     is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
     /// For the current round, and for those that have ended.
     caches: [Caches; 2],
     awards: Cache<RoundId, RoundAwards>,
+    /// For the control log, and then for each shard.
+    outcomes: Vec<Cache<RoundId, EndedOutcomes>>,
 }
 
 impl Api {
@@ -103,8 +111,14 @@ impl Api {
             committee,
             role,
             timings: TimingStore::new(storage.get_data_directory()),
+            shards: Arc::default(),
+            main_slot: Arc::new(Slot {
+                storage: storage.clone(),
+                inventory: inventory.clone(),
+                inbox: inbox.clone(),
+                authenticator,
+            }),
             inbox,
-            authenticator,
             storage,
             inventory,
             metrics,
@@ -113,9 +127,11 @@ impl Api {
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),
             awards: Cache::new(4, true),
+            outcomes: Vec::from_iter((0..=Manifest::MAX_SHARDS).map(|_| Cache::new(2, true))),
         });
         let weak_api = Arc::downgrade(&api);
         let release_archives = move || _ = weak_api.upgrade().inspect(|api| api.release_archives());
+        (api.shards.change_listener).get_or_init(|| Arc::new(release_archives.clone()));
         (api.inventory.change_listener).get_or_init(|| Box::new(release_archives));
         api
     }
@@ -125,47 +141,14 @@ impl Api {
         self.caches.iter().for_each(|caches| {
             caches.archives.clear();
             caches.public_archives.clear();
-            caches.outcomes.clear();
         });
+        self.outcomes.iter().for_each(Cache::clear);
         self.awards.clear();
     }
 
-    pub fn create_router(self: &Arc<Self>) -> Router {
+    fn create_coordinator_router(self: &Arc<Self>) -> Router<Arc<Self>> {
         Router::new()
-            .route("/v1/status", get(status::get_status))
-            .route(Committee::API_PATH, get(committee::get_committee))
             .route("/v1/proposals", post(requests::post_proposal))
-            .route("/v1/heartbeats", get(progress::get_heartbeats))
-            .route(
-                "/v1/submissions",
-                post(requests::post_submission)
-                    .layer(middleware::from_fn(progress::acknowledge_request)),
-            )
-            .route(
-                "/v1/rounds/{round}/outcomes",
-                post(requests::query_outcomes)
-                    .layer(middleware::from_fn(progress::acknowledge_request)),
-            )
-            .route("/v1/rounds/{round}", get(documents::get_round))
-            .route("/v1/rounds/{round}/result", get(documents::get_result))
-            .route("/v1/rounds/{round}/timings", get(timings::get_timings))
-            .route("/v1/rounds/{round}/terms", get(documents::get_terms))
-            .route(
-                "/v1/rounds/{round}/result/overview",
-                get(documents::get_overview),
-            )
-            .route(
-                "/v1/rounds/{round}/result/lanes/{lane}",
-                get(documents::get_curve),
-            )
-            .route(
-                "/v1/rounds/{round}/carriers/{key}",
-                get(carriers::get_roster_entry),
-            )
-            .route(
-                "/v1/rounds/{round}/carriers/{key}/submissions",
-                get(carriers::get_submissions),
-            )
             .route(
                 "/v1/rounds/{round}/participation",
                 get(participation::get_participation),
@@ -199,6 +182,48 @@ impl Api {
                 "/v1/rounds/{round}/archive/full",
                 get(archive::get_full_archive),
             )
+            .route_layer(middleware::from_fn_with_state(
+                self.clone(),
+                routing::require_coordinator,
+            ))
+    }
+
+    pub fn create_router(self: &Arc<Self>) -> Router {
+        Router::new()
+            .route("/v1/status", get(status::get_status))
+            .route(Committee::API_PATH, get(committee::get_committee))
+            .route("/v1/heartbeats", get(progress::get_heartbeats))
+            .route(
+                "/v1/submissions",
+                post(requests::post_submission)
+                    .layer(middleware::from_fn(progress::acknowledge_request)),
+            )
+            .route(
+                "/v1/rounds/{round}/outcomes",
+                post(requests::query_outcomes)
+                    .layer(middleware::from_fn(progress::acknowledge_request)),
+            )
+            .route("/v1/rounds/{round}", get(documents::get_round))
+            .route("/v1/rounds/{round}/result", get(documents::get_result))
+            .route("/v1/rounds/{round}/timings", get(timings::get_timings))
+            .route("/v1/rounds/{round}/terms", get(documents::get_terms))
+            .route(
+                "/v1/rounds/{round}/result/overview",
+                get(documents::get_overview),
+            )
+            .route(
+                "/v1/rounds/{round}/result/lanes/{lane}",
+                get(documents::get_curve),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}",
+                get(carriers::get_roster_entry),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}/submissions",
+                get(carriers::get_submissions),
+            )
+            .merge(self.create_coordinator_router())
             .route("/v1/openapi.json", get(openapi::get_openapi))
             .fallback(refuse_unknown_route)
             .method_not_allowed_fallback(refuse_unknown_route)

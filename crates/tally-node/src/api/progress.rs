@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Query, Request};
+use axum::extract::{FromRequestParts, Query, Request, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::middleware::Next;
@@ -20,7 +20,9 @@ use tally_protocol::api::{HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
-use crate::http::Connection;
+use super::Api;
+use super::routing::ShardParameters;
+use crate::http::{Connection, HttpResult};
 use crate::responder::Acknowledgement;
 
 /// A response that has started gets a byte at this interval, so that no idle timeout ends it.
@@ -95,10 +97,14 @@ pub(super) async fn acknowledge_request(
 
 /// Get a line feed every 100 ms for 20 s, which shows during an upload that the node is running.
 #[utoipa::path(
-    get, path = "/v1/heartbeats",
+    get, path = "/v1/heartbeats", params(ShardParameters),
     responses((status = 200, description = "The line feeds", content_type = "text/event-stream", body = String)),
 )]
-pub(super) async fn get_heartbeats() -> Response {
+pub(super) async fn get_heartbeats(
+    State(api): State<Arc<Api>>,
+    ShardParameters { shard }: ShardParameters,
+) -> HttpResult<Response> {
+    shard.map(|shard| api.get_shard_slot(shard)).transpose()?;
     let count = HEARTBEAT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis();
     let heartbeats = stream::iter(0..=count).then(|index| async move {
         if index > 0 {
@@ -106,9 +112,6 @@ pub(super) async fn get_heartbeats() -> Response {
         }
         Ok::<_, Infallible>(LINE_FEED)
     });
-    (
-        create_streaming_headers("text/event-stream"),
-        Body::from_stream(heartbeats),
-    )
-        .into_response()
+    let headers = create_streaming_headers("text/event-stream");
+    Ok((headers, Body::from_stream(heartbeats)).into_response())
 }

@@ -23,12 +23,14 @@ use tokio::sync::oneshot;
 
 use super::openapi::Binary;
 use super::progress::AcknowledgeParameters;
+use super::routing::{ShardParameters, Target};
 use super::{Api, ApiPath};
 use crate::clock::get_now;
 use crate::http::{BodyReader, Connection, HttpError, HttpResult, Reservation};
 use crate::inbox::{ClientRequest, Input, Priority};
 use crate::network::run_sized_work;
 use crate::responder::{Acknowledgement, Responder};
+use crate::shards::Slot;
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
@@ -104,14 +106,12 @@ fn parse_preceding_sizes(query: PipelineQuery) -> HttpResult<Vec<usize>> {
     })
 }
 
-async fn parse_submission(bytes: Bytes) -> HttpResult<Request> {
+async fn parse_submission(bytes: Bytes) -> HttpResult<Submission> {
     let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
-    submission
-        .map(Request::Submit)
-        .map_err(|error| match error {
-            SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
-            SubmissionError::Malformed(_) => HttpError::malformed(error),
-        })
+    submission.map_err(|error| match error {
+        SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
+        SubmissionError::Malformed(_) => HttpError::malformed(error),
+    })
 }
 
 /// A response is charged by its length until the client has read it, so it keeps no spare capacity.
@@ -134,7 +134,7 @@ fn check_part(result: Option<Result<Answers, ApiError>>) -> HttpResult<()> {
     Ok(())
 }
 
-impl Api {
+impl Slot {
     fn queue_request(
         &self,
         request: Request,
@@ -162,24 +162,34 @@ impl Api {
         }
         receiver
     }
+}
+
+impl Api {
+    /// Parses a submission, and returns it with the slot of its carrier.
+    async fn route_submission(self: &Arc<Self>, bytes: Bytes) -> HttpResult<(Arc<Slot>, Request)> {
+        let submission = parse_submission(bytes).await?;
+        let header = submission.header();
+        let slot = self.find_slot(header.round, Target::Carrier(header.carrier));
+        Ok((slot.await?, Request::Submit(submission)))
+    }
 
     async fn answer_request(
         self: &Arc<Self>,
         connection: &Arc<Connection>,
-        request: Request,
+        (slot, request): (Arc<Slot>, Request),
         wait: (Duration, bool),
         read_at: Duration,
         (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> HttpResult<Response> {
         // The replica can answer all waiting requests at once, before any response is charged.
         let _answers_reservation = connection.reserve(get_answers_size(&request))?;
-        let had_ended = self.has_ended(request.get_subject().0);
+        let had_ended = slot.has_ended(request.get_subject().0);
         // Loading an ended round can take long.
         let acknowledgement = (Some(acknowledgement).filter(|_| !had_ended)).unwrap_or_default();
-        if let Some(answers) = self.answer_for_ended_round(&request).await? {
+        if let Some(answers) = self.answer_for_ended_round(&slot, &request).await? {
             return Ok(encode_answers(&answers));
         }
-        let receiver = self.queue_request(request, wait, read_at, (reservation, acknowledgement));
+        let receiver = slot.queue_request(request, wait, read_at, (reservation, acknowledgement));
         // If the round has ended while the request was queued, a retry gets the stored answers.
         let is_final = |result: &_| had_ended || !is_round_ended(result);
         let answers = receiver.await.ok().filter(is_final).ok_or_else(|| {
@@ -217,10 +227,11 @@ pub(super) async fn post_submission(
         let mut overhead = connection.charge_request(0)?;
         connection.wait_until_resumed().await;
         let (bytes, reservation) = reader.read_part(size).await?;
-        let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
+        let read_at = get_now().monotonic;
+        let (slot, request) = api.route_submission(bytes).await?;
         overhead.grow(get_answers_size(&request))?;
         let guards = (reservation, Acknowledgement::default());
-        let receiver = api.queue_request(request, (Duration::ZERO, false), read_at, guards);
+        let receiver = slot.queue_request(request, (Duration::ZERO, false), read_at, guards);
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
@@ -228,7 +239,7 @@ pub(super) async fn post_submission(
         }
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
-    let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
+    let (read_at, request) = (get_now().monotonic, api.route_submission(bytes).await?);
     let guards = (reservation, acknowledgement.clone());
     let answer = api.answer_request(&connection, request, wait, read_at, guards);
     // The acknowledgement is for every part, so it waits for their errors.
@@ -248,7 +259,7 @@ pub(super) async fn post_submission(
 /// Get the outcomes of bids or claims by their ids.
 #[utoipa::path(
     post, path = "/v1/rounds/{round}/outcomes",
-    params(("round" = u64, Path, description = "The round"), WaitParameters, LagParameters, AcknowledgeParameters),
+    params(("round" = u64, Path, description = "The round"), ShardParameters, WaitParameters, LagParameters, AcknowledgeParameters),
     request_body = OutcomesRequest,
     responses(
         (status = 200, description = "One answer per id", body = AnswersResponse),
@@ -259,6 +270,7 @@ pub(super) async fn query_outcomes(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath(round): ApiPath<RoundId>,
+    ShardParameters { shard }: ShardParameters,
     (wait, lag): (WaitQuery, LagQuery),
     acknowledgement: Acknowledgement,
     body: Body,
@@ -277,9 +289,10 @@ pub(super) async fn query_outcomes(
         );
         return Err(HttpError::new(ErrorCode::TooLarge, message));
     }
+    let slot = api.find_slot(round, Target::Parameter(shard)).await?;
     api.answer_request(
         &connection,
-        Request::Query { round, query },
+        (slot, Request::Query { round, query }),
         wait,
         get_now().monotonic,
         (reservation, acknowledgement),

@@ -14,11 +14,11 @@ use super::Api;
 use super::archive::Archive;
 use super::cache::Cache;
 use super::documents::Document;
-use super::ended::EndedOutcomes;
 use super::representation::Representations;
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
+use crate::shards::Slot;
 
 /// A certified value, and the tree that proves its parts.
 pub(super) type WithTree<T> = (Arc<T>, MerkleTree);
@@ -30,7 +30,6 @@ pub(super) struct Caches {
     pub archives: Cache<RoundId, Archive>,
     /// Each takes 8 bytes a bid, but loading one reads every batch of the round.
     pub public_archives: Cache<RoundId, Archive>,
-    pub outcomes: Cache<RoundId, EndedOutcomes>,
     /// Each takes 2 kB, but loading one indexes the round's batches.
     pub endings: Cache<RoundId, PublishedEnding>,
 }
@@ -43,7 +42,6 @@ impl Caches {
             documents: Cache::new(8, charges_loads),
             archives: Cache::new(1, charges_loads),
             public_archives: Cache::new(4, charges_loads),
-            outcomes: Cache::new(2, charges_loads),
             endings: Cache::new(256, charges_loads),
         }
     }
@@ -85,11 +83,29 @@ impl Api {
         .await
     }
 
-    async fn read_plan(&self, round: RoundId) -> HttpResult<Option<ArchivePlan>> {
-        let storage = self.storage.clone();
-        Ok(self
-            .read_disk(move || storage.read_archive_plan(round))
-            .await?)
+    /// Returns the slots that can have a round's manifest and result.
+    fn list_document_slots(&self) -> Vec<Arc<Slot>> {
+        match self.role.identity() {
+            Some(_) => vec![self.main_slot.clone()],
+            None => self.shards.list_slots(),
+        }
+    }
+
+    /// Returns what `select` finds in a stored plan of `round`.
+    async fn read_document<T: Send + 'static>(
+        &self,
+        round: RoundId,
+        select: fn(ArchivePlan) -> Option<T>,
+    ) -> HttpResult<Option<T>> {
+        let slots = self.list_document_slots();
+        let read = move || {
+            let plans = slots
+                .iter()
+                .map(|slot| slot.storage.read_archive_plan(round));
+            let mut documents = plans.filter_map(|plan| plan.map(|plan| select(plan?)).transpose());
+            documents.next().transpose()
+        };
+        Ok(self.read_disk(read).await?)
     }
 
     /// Returns the whole plan and the checkpoint of a round that has ended.
@@ -107,11 +123,17 @@ impl Api {
         &self,
         round: RoundId,
         get_value: fn(&Replica) -> Option<T>,
-    ) -> HttpResult<Option<T>> {
-        let call = self.inbox.call(Priority::High, move |current| {
-            get_value(&current.replica).filter(|_| current.replica.round() == round)
-        });
-        Ok(call.await?)
+    ) -> Option<T> {
+        for slot in self.list_document_slots() {
+            let call = slot.inbox.call(Priority::High, move |current| {
+                get_value(&current.replica).filter(|_| current.replica.round() == round)
+            });
+            // A slot that the round does not use has no replica.
+            if let Ok(Some(value)) = call.await {
+                return Some(value);
+            }
+        }
+        None
     }
 
     pub(super) async fn get_round(
@@ -121,15 +143,18 @@ impl Api {
         let api = self.clone();
         let load = async move {
             let round = if api.has_ended(id) {
-                let certified = api.read_plan(id).await?.and_then(|plan| plan.round);
+                let certified = api.read_document(id, |plan| plan.round).await?;
                 run_blocking(move || {
                     VerifiedRound::new(&api.storage.get_chain(), certified?)
                         .ok()
                         .map(Arc::new)
                 })
                 .await
+            } else if api.role.identity().is_none() {
+                // A shard's replica knows only its own carriers.
+                api.shards.find_round(id)
             } else {
-                api.ask_replica(id, Replica::get_round).await?
+                api.ask_replica(id, Replica::get_round).await
             };
             let round = round.ok_or_else(|| create_unavailable_error("manifest and keys", id))?;
             Ok(run_blocking(move || (round.clone(), round.manifest().carriers.build_tree())).await)
@@ -148,9 +173,9 @@ impl Api {
                 if !api.storage.is_abandoned(id) {
                     api.check_not_cancelled(id)?;
                 }
-                api.read_plan(id).await?.and_then(|plan| plan.result)
+                api.read_document(id, |plan| plan.result).await?
             } else {
-                api.ask_replica(id, Replica::get_result).await?
+                api.ask_replica(id, Replica::get_result).await
             };
             let result = result.ok_or_else(|| create_unavailable_error("result", id))?;
             Ok(run_blocking(move || (result.clone(), build_curve_tree(&result.lanes))).await)

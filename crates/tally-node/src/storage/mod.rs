@@ -97,7 +97,8 @@ pub(crate) struct Storage {
     shard: Option<ShardIndex>,
     /// A slot skips the rounds that do not use it, also without their checkpoints.
     min_current_round: AtomicU64,
-    shard_key_lock: Mutex<()>,
+    /// The shard's signing keys that have been read or written. It is locked during either.
+    shard_keys: Mutex<BTreeMap<RoundId, SigningKey>>,
     succession_keys: SuccessionKeys,
     is_succession_key_missing: AtomicBool,
     /// The known committees, and their stored text.
@@ -174,7 +175,7 @@ impl Storage {
             public_key: owner.public_key,
             shard: owner.shard.map(ShardIndex),
             min_current_round: AtomicU64::new(0),
-            shard_key_lock: Mutex::default(),
+            shard_keys: Mutex::default(),
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
             codec,

@@ -96,23 +96,31 @@ impl Storage {
     /// Durably stores the shard's signing `key` of `round`. It outlasts the round, for refusals and the
     /// repair of receipts. The node's identity is never stored.
     pub fn store_shard_key(&self, round: RoundId, key: &SigningKey) -> Result<()> {
-        // The host and the coordinator's updates would share the temporary file.
-        let _guard = self.shard_key_lock.lock();
         let stored = self.read_shard_key(round)?.map(|key| key.public_key());
         if [Some(self.public_key), stored].contains(&Some(key.public_key())) {
             return Ok(());
         }
-        (self.codec).replace_single_record(&self.get_shard_key_path(round), key.as_seed())
+        let mut keys = self.shard_keys.lock();
+        (self.codec).replace_single_record(&self.get_shard_key_path(round), key.as_seed())?;
+        keys.insert(round, key.clone());
+        Ok(())
     }
 
     /// Returns the key that [`Self::store_shard_key`] has stored, unless it is damaged.
     pub fn read_shard_key(&self, round: RoundId) -> Result<Option<SigningKey>> {
-        let path = self.get_shard_key_path(round);
+        let (mut keys, path) = (self.shard_keys.lock(), self.get_shard_key_path(round));
+        if let Some(key) = keys.get(&round) {
+            return Ok(Some(key.clone()));
+        }
         let Some(bytes) = self.codec.read_single_record(&path)?.map(Zeroizing::new) else {
             return Ok(None);
         };
         let seed = (bytes[..].try_into())
             .with_context(|| format!("{} does not have 32 bytes", path.display()))?;
-        Ok(Some(SigningKey::from_seed(seed)))
+        Ok(Some(
+            keys.entry(round)
+                .or_insert(SigningKey::from_seed(seed))
+                .clone(),
+        ))
     }
 }

@@ -6,6 +6,7 @@ use crate::{CarrierIndex, LaneIndex, Manifest};
 
 define_json! {
     /// A number of bids, split in two ways.
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
     pub struct BidCounts {
         /// In the order of the roster.
         pub by_carrier: Vec<u32>,
@@ -14,6 +15,7 @@ define_json! {
     }
 
     /// One node's unsigned counts of the current round.
+    #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
     pub struct Participation {
         /// The accepted bids.
         pub accepted: BidCounts,
