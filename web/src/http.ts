@@ -5,11 +5,14 @@ import {
   type Download,
   type HttpRequest,
   HttpResponse,
+  type Identity,
   type Network,
+  type Round,
   type Transfer,
   type Watch,
 } from "tally-web";
 
+import { updateRoutes } from "./routes";
 import { Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
 
@@ -92,6 +95,43 @@ async function sendRequest(
   }
 }
 
+/** Does `sendRequest`, and follows the firms' placements if the machine does not run the shard. */
+async function sendRoutedRequest(
+  network: Network,
+  request: HttpRequest,
+  controller: AbortController,
+  onProgress: (size: number) => void,
+  isPending: () => boolean,
+): Promise<HttpResponse> {
+  const response = await sendRequest(network, request, controller, onProgress);
+  const refresh = isPending() && network.takeRefresh(performance.now(), request, response);
+  if (!refresh) return response;
+  const refreshEnd = refreshPlacements(network, refresh);
+  if (!response.isMisrouted) return response;
+  await refreshEnd;
+  using rerouted = network.rerouteRequest(request);
+  if (!rerouted) return response;
+  response.free();
+  return await sendRequest(network, rerouted, controller, onProgress);
+}
+
+async function refreshPlacements(network: Network, refresh: HttpRequest): Promise<void> {
+  using request = refresh;
+  using response = await sendRequest(network, request, new AbortController(), () => undefined);
+  updateRoutes(network, response.body);
+}
+
+/** Moves the page's connection to a machine of the shard that `identity` has in `round`. */
+export async function selectHomeShard(
+  network: Network,
+  round: Round,
+  identity: Identity,
+): Promise<void> {
+  using download = network.selectHomeShard(performance.now(), round, identity);
+  if (download) await runOperation(download, network);
+  updateRoutes(network, download?.body);
+}
+
 /** Runs `operation` to its end. `onPoll` follows each event, and `wakeup` causes one from outside. */
 export async function runOperation(
   operation: Transfer | Download | Watch,
@@ -108,11 +148,13 @@ export async function runOperation(
     using request = pending;
     const controller = new AbortController();
     controllers.set(id, controller);
-    const response = await sendRequest(network, request, controller, (size) => {
-      if (!controllers.has(id)) return;
+    const isPending = () => controllers.has(id);
+    const onProgress = (size: number) => {
+      if (!isPending()) return;
       operation.handleProgress(performance.now(), network, id, request, size);
       wakeup.set();
-    });
+    };
+    const response = await sendRoutedRequest(network, request, controller, onProgress, isPending);
     // A request that was cancelled says nothing about its node.
     if (!controllers.delete(id)) {
       response.free();

@@ -9,6 +9,7 @@ import { JobRunner } from "./jobs";
 import { Monitor } from "./monitor";
 import { createBanner } from "./round/banner";
 import { createRoundView } from "./round/view";
+import { restoreRoutes } from "./routes";
 import { Succession } from "./succession";
 import {
   closeRoundDialogs,
@@ -78,6 +79,7 @@ async function startPage(): Promise<void> {
   const succession = await Succession.open(pinnedText);
   const { committeeText } = succession;
   const network = new Network(committeeText, loadNodeSeed());
+  await restoreRoutes(network);
   const monitor = new Monitor(network, await DocumentStore.open(network));
   const jobs = new JobRunner(module, committeeText);
   const roundGuard = createChangeGuard();

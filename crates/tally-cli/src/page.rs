@@ -83,8 +83,8 @@ fn pin_committee(template: &str, committee: &Committee) -> anyhow::Result<String
     let mut origins = BTreeSet::new();
     for (member, node) in committee.file().members.iter().zip(1..) {
         let url = &member.api_url;
-        origins.insert(
-            get_origin(url)
+        origins.extend(
+            list_sources(url)
                 .with_context(|| format!("a page cannot use api_url {url:?} of node {node}"))?,
         );
     }
@@ -103,8 +103,9 @@ fn pin_committee(template: &str, committee: &Committee) -> anyhow::Result<String
         })
 }
 
-/// Returns the origin of `api_url` as a source of the Content Security Policy.
-fn get_origin(api_url: &str) -> anyhow::Result<String> {
+/// Returns the sources of the Content Security Policy for the firm with `api_url`: its host and that
+/// host's subdomains, on any port. The firm can then add machines without a new page.
+fn list_sources(api_url: &str) -> anyhow::Result<Vec<String>> {
     let url = Url::parse(api_url)?;
     ensure!(
         matches!(url.scheme(), "http" | "https"),
@@ -120,7 +121,13 @@ fn get_origin(api_url: &str) -> anyhow::Result<String> {
         is_expressible,
         "a Content Security Policy can only name an IPv4 address, or a host of letters, digits, dots and hyphens"
     );
-    Ok(url.origin().ascii_serialization())
+    let (scheme, host) = (url.scheme(), url.host_str().unwrap_or_default());
+    let subdomains = url.domain().map(|_| format!("{scheme}://*.{host}:*"));
+    Ok(Vec::from_iter(
+        subdomains
+            .into_iter()
+            .chain([format!("{scheme}://{host}:*")]),
+    ))
 }
 
 #[cfg(test)]
@@ -159,7 +166,10 @@ mod tests {
         let committee = create_committee("https://Node.example:443/tally/");
         let page = pin_committee(TEMPLATE, &committee).unwrap();
         let (origins, encoded) = page.split_once('|').unwrap();
-        assert_eq!(origins, "http://127.0.0.1:8001 https://node.example");
+        assert_eq!(
+            origins,
+            "http://127.0.0.1:* https://*.node.example:* https://node.example:*"
+        );
         assert_eq!(
             BASE64.decode(encoded).unwrap(),
             committee.to_toml().as_bytes()

@@ -4,13 +4,22 @@ use std::sync::Arc;
 
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
-    Committee, Digest, EndingError, LaneCurve, LaneIndex, NodeId, PublicKey, PublishedClaims,
-    PublishedEnding, PublishedResult, ReadRequest, ReadToken, ResultError, ResultOverview, Roster,
-    RosterEntry, RoundEnding, RoundError, RoundId, SigningKey, Timestamp, VerifiedRound,
+    Committee, Digest, EndingError, LaneCurve, LaneIndex, NodeId, Placements, PublicKey,
+    PublishedClaims, PublishedEnding, PublishedResult, ReadRequest, ReadToken, ResultError,
+    ResultOverview, Roster, RosterEntry, RoundEnding, RoundError, RoundId, ShardIndex, SigningKey,
+    Timestamp, VerifiedRound,
 };
 
 /// The largest document that a driver has to read, unless [`Document::with_source_size`] allows more.
 pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
+
+/// Which machines of a firm serve a document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DocumentHost {
+    AnyMachine,
+    Shard(ShardIndex),
+    Coordinator,
+}
 
 /// Something that nodes serve about a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +33,7 @@ pub struct Document {
     tokens: Arc<[ReadToken]>,
     /// See [`Self::with_source_size`].
     pub(crate) source_size: u64,
+    pub(crate) host: DocumentHost,
     /// What it is, for error messages.
     pub subject: String,
 }
@@ -38,8 +48,13 @@ impl Document {
             name => format!("the {name} of round {round}"),
         };
         let separator = if resource.is_empty() { "" } else { "/" };
+        let host = match Vec::from_iter(resource.split('/'))[..] {
+            ["" | "terms" | "result", ..] | ["carriers", _] => DocumentHost::AnyMachine,
+            _ => DocumentHost::Coordinator,
+        };
         Self {
             round,
+            host,
             path: format!("/v1/rounds/{round}{separator}{resource}"),
             query: query.replacen('?', "&", 1),
             committee: *committee.get_round_committee(round).id(),
@@ -55,6 +70,23 @@ impl Document {
             path: Committee::API_PATH.to_owned(),
             subject: "the chain of committees".to_owned(),
             ..Self::new(committee, committee.file().first_round, "")
+        }
+    }
+
+    /// Names a node's copy of the firms' placements.
+    pub(crate) fn for_placements(committee: &Committee) -> Self {
+        Self {
+            path: Placements::API_PATH.to_owned(),
+            subject: "the placements".to_owned(),
+            ..Self::for_chain(committee)
+        }
+    }
+
+    /// States that only the machines of `shard` serve the document, if that is not `None`.
+    pub(crate) fn with_shard(self, shard: Option<ShardIndex>) -> Self {
+        Self {
+            host: shard.map_or(self.host, DocumentHost::Shard),
+            ..self
         }
     }
 

@@ -7,6 +7,7 @@
 //! | Get its documents | [`Download`], [`decode_round`] | `Client::get_terms` |
 //! | Encrypt and sign | [`prepare_bid`], [`sign_submissions`] | |
 //! | Submit with failover | [`Transfer`], [`NodeHealth`] | `Client::submit` |
+//! | Find a shard's machines | [`Router`] | `Client::select_home_shard` |
 //! | Check an answer offline | [`Verdict::verify`] | |
 //! | Claim an award | [`decode_result`], [`UndeclaredBid`], [`CarrierAwards`] | `Client::get_result` |
 //!
@@ -26,6 +27,7 @@ mod http;
 mod operation;
 mod prepare;
 mod request;
+mod router;
 mod statuses;
 mod verdict;
 mod watch;
@@ -59,6 +61,7 @@ pub use prepare::{
     prepare_bid_from_answers, sign_submissions, sign_submissions_of_size,
 };
 pub use request::{Call, Failure, Request, Response};
+pub use router::{Refresh, Route, Router, find_shard};
 pub use statuses::{
     has_quorum, is_cut_off_minority, is_status_usable, list_withdrawn_lanes, summarize_statuses,
 };

@@ -126,7 +126,8 @@ impl Verdict {
         }
     }
 
-    /// Checks offline that the evidence proves this verdict on `subject`.
+    /// Checks offline that the evidence proves this verdict on `subject`. `committee` is the item's
+    /// carrier's, from [`get_carrier_committee`](tally_protocol::VerifiedRound::get_carrier_committee).
     pub fn verify(&self, committee: &Committee, subject: &Subject) -> Result<(), EvidenceError> {
         let committee = committee.get_round_committee(subject.round);
         if let Some(receipt) = self.receipt() {

@@ -236,6 +236,7 @@ impl Book {
         let submissions =
             (self.book).sign_undecided_items(verified, &identity.0, kind, is_selected)?;
         let mut transfer = Transfer::new(network, kind, submissions, item_ids, now_ms);
+        transfer.machine.set_shard(verified);
         if let Some(entry) = round.find_entry(&identity.0.public_key()) {
             transfer.machine.set_carrier_index(entry.index);
         }

@@ -31,6 +31,7 @@ mod overview;
 mod recovery;
 mod request;
 mod round;
+mod routing;
 
 use std::time::Duration;
 

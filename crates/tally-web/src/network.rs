@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
-use tally_client::{NodeHealth, decode_ending, decode_round};
+use tally_client::{NodeHealth, Router, decode_ending, decode_round};
 use tally_protocol::{Committee, ItemId, LaneIndex, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -51,6 +51,7 @@ define_views! {
 pub struct Network {
     pub(crate) committee: Committee,
     pub(crate) health: NodeHealth,
+    pub(crate) router: RefCell<Router>,
     pub(crate) has_seen_other_committee: Cell<bool>,
     transfers: RefCell<Vec<Weak<ItemIds>>>,
 }
@@ -79,6 +80,7 @@ impl Network {
         let committee = Committee::from_toml(committee_text)?;
         Ok(Self {
             health: NodeHealth::new(&committee, seed.into()),
+            router: RefCell::new(Router::new(&committee)),
             has_seen_other_committee: Cell::default(),
             transfers: RefCell::default(),
             committee,

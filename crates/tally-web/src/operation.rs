@@ -16,16 +16,18 @@ use crate::round::Round;
 /// While the round runs, the page starts another transfer after this time.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3_600);
 
-/// Exports the methods of [`Operation`] for the field `machine` of each type.
+/// Exports the methods of [`Operation`] for the field `machine` of each type. The function after its
+/// name returns the shard of its requests.
 macro_rules! export_operations {
-    ($($name:ident),+) => {$(
+    ($($name:ident: $get_shard:expr),+) => {$(
         #[wasm_bindgen]
         impl $name {
             /// Returns what to do now.
             #[wasm_bindgen(js_name = pollCommands)]
             pub fn poll_commands(&mut self, now_ms: f64, network: &Network) -> Result<Vec<Command>, JsError> {
                 let commands = self.machine.poll_commands(convert_time(now_ms), &network.health);
-                let convert = |command| Command::new(&network.committee, command);
+                let get_shard: fn(&tally_client::$name) -> Option<tally_protocol::ShardIndex> = $get_shard;
+                let convert = |command| Command::new(&network.router.borrow(), command, get_shard(&self.machine));
                 commands.into_iter().map(convert).collect()
             }
 
@@ -55,7 +57,7 @@ macro_rules! export_operations {
     )+};
 }
 
-export_operations!(Transfer, Download, Watch);
+export_operations!(Transfer: tally_client::Transfer::shard, Download: |_| None, Watch: |_| None);
 
 /// See [`tally_client::Transfer`].
 #[wasm_bindgen]

@@ -1,13 +1,15 @@
 //! The client's requests in the form that `fetch` needs, and their responses.
 
-use tally_client::{Call, Request, Response};
-use tally_protocol::{Committee, NodeId};
+use tally_client::{Call, Request, Response, Route, Router};
+use tally_protocol::ShardIndex;
 use wasm_bindgen::prelude::*;
 
 /// A request for the page to send.
 #[wasm_bindgen]
 pub struct HttpRequest {
     pub(crate) request: Request,
+    pub(crate) shard: Option<ShardIndex>,
+    pub(crate) route: Route,
     url: String,
 }
 
@@ -24,24 +26,35 @@ pub struct Command {
 #[wasm_bindgen]
 pub struct HttpResponse(pub(crate) Response);
 
-/// Returns the URL of `path` on the API of `node`.
-fn get_url(committee: &Committee, node: NodeId, path: &str) -> Result<String, JsError> {
-    let member = committee
-        .get_member(node)
-        .ok_or_else(|| JsError::new(&format!("the committee has no node {node}")))?;
-    Ok(format!("{}{path}", member.api_url.trim_end_matches('/')))
+impl HttpRequest {
+    pub(crate) fn new(
+        router: &Router,
+        request: Request,
+        (shard, route): (Option<ShardIndex>, Route),
+    ) -> Result<Self, JsError> {
+        let api_url = (router.get_api_url(request.node, &route))
+            .ok_or_else(|| JsError::new(&format!("the committee has no node {}", request.node)))?;
+        Ok(Self {
+            url: format!("{api_url}{}", route.path),
+            request,
+            shard,
+            route,
+        })
+    }
 }
 
 impl Command {
+    /// `shard` is as in [`Router::get_route`].
     pub(crate) fn new(
-        committee: &Committee,
+        router: &Router,
         command: tally_client::Command,
+        shard: Option<ShardIndex>,
     ) -> Result<Self, JsError> {
         let (id, request) = match command {
             tally_client::Command::Cancel(id) => (id, None),
             tally_client::Command::Send(id, request) => {
-                let url = get_url(committee, request.node, &request.get_path())?;
-                (id, Some(HttpRequest { request, url }))
+                let route = router.get_route(&request, shard);
+                (id, Some(HttpRequest::new(router, request, (shard, route))?))
             }
         };
         Ok(Self { id: id.0, request })

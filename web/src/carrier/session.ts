@@ -17,7 +17,7 @@ import {
 } from "tally-web";
 
 import { OTHER_TAB_MESSAGE } from "../database";
-import { getLastResponseTime, runOperation } from "../http";
+import { getLastResponseTime, runOperation, selectHomeShard } from "../http";
 import type { JobRunner } from "../jobs";
 import { UnpublishedDocumentError, readCopy } from "../loaded-round";
 import type { LoadedRound, Monitor } from "../monitor";
@@ -145,6 +145,7 @@ export class Session extends Observable {
     jobs: JobRunner,
   ): Promise<Session> {
     const { id } = round.terms;
+    void selectHomeShard(monitor.network, round.core, identity);
     const vault = await BookVault.open(identity, monitor.network.getRoundFingerprint(id), id);
     const session = new Session(round, identity, monitor, jobs, vault);
     await session.#loadBook();

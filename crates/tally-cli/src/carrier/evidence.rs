@@ -10,7 +10,10 @@ use tally_client::{Client, Dispute, Evidence, RowEvidence, Subject, Verdict};
 use tally_protocol::api::decode_base64;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::rows::ReceiptRow;
-use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
+use tally_protocol::{
+    Committee, Digest, ItemId, ItemKind, Reason, Receipt, Refusal, ShardIndex, Signed,
+    VerifiedRound,
+};
 use tally_sheets::{MAX_RECEIPTS_FILE_SIZE, is_lane_id, read_receipts};
 
 use super::progress::{describe_kind, fetch_ending};
@@ -69,6 +72,9 @@ struct Finding<'a> {
     carrier_id: Option<&'a str>,
     /// Whether the refusal is one node's, which the carrier confirmed from the bid's bytes.
     is_own_check: bool,
+    /// The shard that signed a refusal without a receipt, in a round with several. The refusal says
+    /// nothing about a bid of another shard's carrier.
+    shard: Option<ShardIndex>,
     /// The reason that the nodes signed, if the row is a refusal without a receipt.
     #[serde(skip)]
     signed_reason: Option<Reason>,
@@ -105,6 +111,23 @@ fn find_signed_reason(verdict: &Verdict, subject: &Subject) -> Option<Reason> {
 }
 
 impl<'a> ReceiptChecker<'a> {
+    /// Returns the shard of the carrier that `receipt` names, or else the one that has refused `subject`.
+    fn find_signing_shard(&self, subject: &Subject, receipt: Option<&Receipt>) -> ShardIndex {
+        let round = self.round;
+        let shard = match receipt {
+            Some(receipt) => (round.manifest().get_carrier(receipt.outcome.carrier))
+                .map(|carrier| round.get_carrier_shard(&carrier.public_key)),
+            None if round.shard_count().get() == 1 => None,
+            None => (self.refusals.iter())
+                .find(|refusal| subject.find_reason(&refusal.statement).is_some())
+                .and_then(|refusal| {
+                    (round.list_shards())
+                        .find(|shard| refusal.verify(round.get_shard_committee(*shard)).is_ok())
+                }),
+        };
+        shard.unwrap_or_default()
+    }
+
     /// Checks that the evidence proves what `row` says.
     fn check_row(&self, row: &ReceiptRow) -> anyhow::Result<Finding<'a>> {
         let (round, id) = (self.round.id(), row.bid_id);
@@ -120,8 +143,10 @@ impl<'a> ReceiptChecker<'a> {
             id,
             submission: Digest([0; 32]),
         };
+        let shard = self.find_signing_shard(&subject, receipt.as_ref());
+        let committee = self.round.get_shard_committee(shard);
         let verdict = Verdict::from_row(
-            self.round.committee(),
+            committee,
             &subject,
             row.reason,
             [receipt, decode_evidence(row)?.first],
@@ -136,7 +161,7 @@ impl<'a> ReceiptChecker<'a> {
             is_consistent,
             "its status does not fit its reason and receipt"
         );
-        verdict.verify(self.round.committee(), &subject)?;
+        verdict.verify(committee, &subject)?;
         let Some(outcome) = verdict.receipt().map(|receipt| receipt.outcome) else {
             let is_own_check = matches!(
                 verdict,
@@ -148,6 +173,8 @@ impl<'a> ReceiptChecker<'a> {
             return Ok(Finding {
                 carrier_id: None,
                 is_own_check,
+                shard: (self.round.shard_count().get() > 1 && row.reason.is_some())
+                    .then_some(shard),
                 signed_reason: find_signed_reason(&verdict, &subject),
             });
         };
@@ -243,7 +270,10 @@ pub fn verify_receipts(
                 (Some(error), ..) => format!("INVALID: {error}"),
                 (None, Some(carrier_id), _) => format!("certified for {carrier_id}"),
                 (None, None, _) if item.finding.is_own_check => "signed by one node, which is no proof".to_owned(),
-                (None, None, Some(_)) => "signed for this bid_id".to_owned(),
+                (None, None, Some(_)) => match item.finding.shard {
+                    Some(shard) => format!("signed for this bid_id, if its carrier is in shard {shard}"),
+                    None => "signed for this bid_id".to_owned(),
+                },
                 (None, None, None) => "nothing to check".to_owned(),
             };
             let reason = item.reason.map_or("", Reason::code);

@@ -324,6 +324,7 @@ impl Session {
     pub fn read_carrier(&self) -> anyhow::Result<Carrier> {
         let key = self.directory.read_key()?;
         let public_key = key.public_key();
+        self.client.select_home_shard(&self.round, &public_key);
         let index = self.find_carrier_index(&public_key)?.ok_or_else(|| {
             ExitStatus::Failed.attach(anyhow!(
                 "the key {public_key} is not on the roster of round {}: it is not enrolled, or is \

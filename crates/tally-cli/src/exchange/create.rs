@@ -1,5 +1,6 @@
 //! `tally exchange create`: builds a manifest from a lane sheet and the roster, and proposes it.
 
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -92,8 +93,18 @@ pub struct Arguments {
     /// The allowance for transit and clock skew between nodes at the close.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Manifest::DEFAULT_GRACE_MS)]
     grace_ms: u32,
+    /// The number of logs among which the carriers are divided, so that a firm can use more cores or
+    /// machines for one round. Use at least as many as the firm with the most machines has.
+    #[arg(long, value_name = "COUNT", default_value = "1", value_parser = parse_shard_count)]
+    shards: NonZeroU8,
     #[command(flatten)]
     proposal: ProposalArguments,
+}
+
+pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
+    (text.parse().ok())
+        .filter(|count: &NonZeroU8| count.get() <= Manifest::MAX_SHARDS)
+        .ok_or_else(|| format!("expected 1 to {}", Manifest::MAX_SHARDS))
 }
 
 fn parse_award_rule(text: &str) -> Result<AwardRule, &'static str> {
@@ -166,6 +177,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
         award_rule: arguments.award_rule,
         bidder_list: arguments.bidder_list,
+        shard_count: arguments.shards,
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::from_iter(carriers),
@@ -233,6 +245,10 @@ fn format_terms(manifest: &Manifest, close_time: Timestamp, suspended_count: usi
             "Carriers",
             Some(format!("{carrier_count}, and {suspended_count} suspended")),
         ),
+        (
+            "Shards",
+            (manifest.shard_count.get() > 1).then(|| manifest.shard_count.to_string()),
+        ),
     ])
 }
 
@@ -274,6 +290,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "detail_names": manifest.detail_names,
         "lane_count": manifest.lanes.len(),
         "carrier_count": manifest.carriers.len(),
+        "shard_count": manifest.shard_count,
         "suspended_count": suspended_count,
     });
     if arguments.dry_run {

@@ -90,3 +90,25 @@ fn commands_keep_the_exchanges_own_columns() {
     assert!(lines[2].ends_with(",active,,,,"), "{text}");
     assert!(!workspace.get_path("roster.csv.2.bak").exists());
 }
+
+#[test]
+fn export_has_one_column_with_each_carriers_shard() {
+    let workspace = Workspace::new();
+    let keys = [1, 2, 3, 4].map(|seed| SigningKey::from_seed(&[seed; 32]).public_key());
+    let rows = String::from_iter((0..4).map(|index| format!("C{index},{}\n", keys[index])));
+    workspace.write_file("roster.csv", format!("carrier_id,public_key\n{rows}"));
+    workspace.run_command("exchange roster list --shards 2 --output two.csv", 0);
+    let command = "exchange roster list --roster two.csv --shards 16";
+    workspace.run_command(&format!("{command} --output sixteen.csv"), 0);
+    let (text, report) = (
+        workspace.read_text("sixteen.csv"),
+        workspace.run_json(command, 0),
+    );
+    let lines = Vec::from_iter(text.lines());
+    assert!(lines[0].ends_with("public_key,status,shard"), "{text}");
+    for (index, key) in keys.iter().enumerate() {
+        let shard = tally_protocol::ShardIndex::select(key, 16.try_into().unwrap());
+        assert_eq!(lines[index + 1], format!("C{index},{key},active,{shard}"));
+        assert_eq!(report["carriers"][index]["shard"], shard.0);
+    }
+}

@@ -446,7 +446,7 @@ impl BidBook {
         };
         let submission = item.submission.unwrap_or(Digest([0; 32]));
         item.verdict.verify(
-            round.committee(),
+            round.get_carrier_committee(&self.carrier),
             &Subject {
                 round: round.id(),
                 kind,

@@ -162,6 +162,7 @@ impl Recovery {
         Document::new(committee, round.id(), &self.get_resource(book))
             .sign(committee, key, wall_time)
             .with_source_size(RecordedItems::get_max_size(round))
+            .with_shard(crate::find_shard(round, &book.carrier))
     }
 
     /// Returns the path and query of [`Self::get_document`] below the round.

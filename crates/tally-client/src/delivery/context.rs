@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, Timestamp};
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId, ShardIndex, Timestamp};
 
 use super::downlink::Downlink;
 use super::uplink::Uplink;
@@ -32,6 +32,8 @@ pub(super) enum Pending {
 #[derive(Debug)]
 pub(super) struct SharedState {
     pub committee: Committee,
+    /// The carrier's shard and its committee, in a round with several shards.
+    pub shard: Option<(ShardIndex, Committee)>,
     pub requests: RequestTable<Pending>,
     pub uplink: Uplink,
     pub downlink: Downlink,
@@ -47,6 +49,25 @@ pub(super) struct SharedState {
     pub deadline: Option<Duration>,
     pub clock_offset_ms: Option<i64>,
     pub next_wakeup: Option<Duration>,
+}
+
+impl SharedState {
+    /// Returns the committee that signs the statements about the items of `round`.
+    pub fn get_signing_committee(&self, round: RoundId) -> &Committee {
+        match &self.shard {
+            Some((_, committee)) => committee,
+            None => self.committee.get_round_committee(round),
+        }
+    }
+
+    /// Returns the number with which `node` signs them. A node of a successor has its number in the
+    /// round's own committee.
+    pub fn find_signer(&self, round: RoundId, node: NodeId) -> Option<NodeId> {
+        let identity = &self.committee.get_member(node)?.public_key;
+        self.committee
+            .get_round_committee(round)
+            .find_node(identity)
+    }
 }
 
 /// What a delivery acts on.

@@ -9,6 +9,7 @@ use tally_protocol::{
     Refusal, RefusalScope, Signed, Submission, VerifiedRound,
 };
 
+use super::context::SharedState;
 use super::own_check::check_screened_bids;
 use crate::verdict::is_matching;
 use crate::{Evidence, EvidenceError, Subject, Verdict};
@@ -143,13 +144,15 @@ impl ItemTracker {
     /// Records the evidence in the `answers` of `node`, up to the first piece that is invalid.
     pub fn add_answers(
         &mut self,
-        committee: &Committee,
+        state: &SharedState,
         submission: &Submission,
         node: NodeId,
         entry_nodes: NodeSet,
         answers: Answers,
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
+        let round = submission.header().round;
+        let committee = state.get_signing_committee(round);
         let get_subject = |id| Subject::new(submission, id);
         self.is_admitted |= entry_nodes.contains(node)
             && (answers.storage).is_some_and(|storage| storage.state != StorageState::Missing);
@@ -175,11 +178,7 @@ impl ItemTracker {
         let Some(refusal) = answers.refusal.map(Arc::new) else {
             return Ok(Refused::Nothing);
         };
-        // A node of a successor signs with its number in the round's own committee.
-        let member = committee.get_member(node);
-        let committee = committee.get_round_committee(submission.header().round);
-        if member.and_then(|member| committee.find_node(&member.public_key)) != Some(refusal.signer)
-        {
+        if state.find_signer(round, node) != Some(refusal.signer) {
             return Err(EvidenceError::Mismatch("node"));
         }
         refusal.verify(committee)?;

@@ -82,10 +82,9 @@ impl Delivery {
             Response::Answers(mut answers) => {
                 self.is_resuming = false;
                 let (storage, delay) = (answers.storage, answers.delay.take());
-                let (committee, entry_nodes) =
-                    (&state.committee, self.late_check.get_entry_nodes());
+                let entry_nodes = self.late_check.get_entry_nodes();
                 let refused = (self.tracker).add_answers(
-                    committee,
+                    state,
                     &self.submission,
                     node,
                     entry_nodes,
@@ -171,7 +170,12 @@ impl Delivery {
         if !is_isolated
             && storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
             && let Some((certificate, time)) = delay.zip(context.get_wall_time())
-            && let Some(delay) = certificate.verify(&context.health.committee, time)
+            && let Some(delay) = certificate.verify(
+                context
+                    .state
+                    .get_signing_committee(self.submission.header().round),
+                time,
+            )
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
             self.schedule.add_proven_delay(context, delay, has_batch);

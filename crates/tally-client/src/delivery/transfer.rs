@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::{CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Committee, NodeId, NodeSet, Reason, ShardIndex, Submission, VerifiedRound,
+};
 
 use super::attempt::Attempt;
 use super::context::{Context, FINAL_PERIOD, Pending, SharedState};
@@ -107,6 +109,7 @@ impl Transfer {
             holder_check: HolderCheck::default(),
             state: SharedState {
                 committee: committee.clone(),
+                shard: None,
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
                 downlink: Downlink::default(),
@@ -127,12 +130,28 @@ impl Transfer {
     }
 
     /// Lets the transfer check for itself a bid that its entry node refuses as invalid or as a
-    /// duplicate. Otherwise it uploads such a bid until a weak quorum has refused it.
+    /// duplicate. Otherwise it uploads such a bid until a weak quorum has refused it. It includes
+    /// [`Self::set_shard`].
     pub fn set_round(&mut self, round: &Arc<VerifiedRound>) {
+        self.set_shard(round);
         for delivery in &mut self.deliveries {
             let is_matching = round.id() == delivery.submission.header().round;
             delivery.tracker.round = is_matching.then(|| Arc::clone(round));
         }
+    }
+
+    /// Makes the transfer check answers against the committee of the carrier's shard. Without this
+    /// call, no answer in a `round` with several shards is valid.
+    pub fn set_shard(&mut self, round: &VerifiedRound) {
+        let header = (self.deliveries.first()).map(|first| first.submission.header());
+        self.state.shard = (header.filter(|header| header.round == round.id()))
+            .and_then(|header| crate::find_shard(round, &header.carrier))
+            .map(|shard| (shard, round.get_shard_committee(shard).clone()));
+    }
+
+    /// The shard to which a driver sends the requests, in a round with several.
+    pub fn shard(&self) -> Option<ShardIndex> {
+        self.state.shard.as_ref().map(|(shard, _)| *shard)
     }
 
     /// Lets the transfer check a refused duplicate without a round that has the roster. `index` is the

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use tally_protocol::ShardIndex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 
@@ -17,6 +18,8 @@ type Exchanges = FuturesUnordered<BoxFuture<'static, Option<(RequestId, Response
 pub(super) struct Driver<T> {
     pub operation: T,
     pub client: Client,
+    /// [`Transfer::shard`](crate::Transfer::shard), if the operation is a transfer.
+    pub shard: Option<ShardIndex>,
     calls: Exchanges,
     abort_handles: HashMap<RequestId, AbortHandle>,
     progress_sender: UnboundedSender<(RequestId, usize)>,
@@ -29,6 +32,7 @@ impl<T: Operation> Driver<T> {
         Self {
             operation,
             client: client.clone(),
+            shard: None,
             calls: Exchanges::new(),
             abort_handles: HashMap::new(),
             progress_sender,
@@ -38,9 +42,10 @@ impl<T: Operation> Driver<T> {
 
     fn start_request(&mut self, id: RequestId, request: Request) {
         let (client, sender) = (self.client.clone(), self.progress_sender.clone());
+        let shard = self.shard;
         let (exchange, handle) = abortable(async move {
             let on_progress = |size| sender.send((id, size)).unwrap_or_default();
-            (id, client.execute(&request, on_progress).await)
+            (id, client.execute(&request, shard, on_progress).await)
         });
         self.calls.push(exchange.map(Result::ok).boxed());
         self.abort_handles.insert(id, handle);
@@ -50,8 +55,8 @@ impl<T: Operation> Driver<T> {
     /// It can be cancelled and called again.
     pub async fn run_until(&mut self, mut is_done: impl FnMut(&mut T) -> bool) {
         let client = self.client.clone();
-        let health = &client.0.health;
         loop {
+            let health = client.get_health(self.shard);
             for command in self.operation.poll_commands(client.now(), health) {
                 match command {
                     Command::Send(id, request) => self.start_request(id, request),

@@ -1,7 +1,7 @@
 //! How a node is reached: name resolution, the environment's proxy, and TLS.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hyper::Uri;
@@ -14,12 +14,10 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tally_os::Addresses;
-use tally_protocol::{Committee, Member, NodeId};
+use tally_protocol::Machine;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tower::ServiceExt;
-
-use super::ClientError;
 
 pub(super) type BoxError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -95,54 +93,58 @@ fn is_loopback(host: &str) -> bool {
             .is_ok_and(|address: IpAddr| address.is_loopback())
 }
 
-impl Endpoint {
-    /// Returns one endpoint per node, in order.
-    pub fn create_all(committee: &Committee) -> Result<Vec<Arc<Self>>, ClientError> {
-        // Loading the system's authorities is slow, so it happens at most once.
-        let (proxies, mut public_config) = (Matcher::from_env(), None);
-        let create_endpoint = |(member, node): (&Member, _)| {
-            let endpoint = Self::new(member, &proxies, &mut public_config);
-            endpoint.map(Arc::new).map_err(|error| {
-                let message = format!("api_url {:?}: {error}", member.api_url);
-                ClientError::Configuration { node, message }
-            })
-        };
-        let members = committee.file().members.iter();
-        members
-            .zip((1..).map(NodeId))
-            .map(create_endpoint)
-            .collect()
+/// Creates endpoints with the environment's proxies.
+#[derive(Debug)]
+pub(super) struct EndpointFactory {
+    proxies: Matcher,
+    /// Loading the system's authorities is slow, so it happens at most once.
+    public_config: OnceLock<ClientConfig>,
+}
+
+impl EndpointFactory {
+    pub fn new() -> Self {
+        Self {
+            proxies: Matcher::from_env(),
+            public_config: OnceLock::new(),
+        }
     }
 
-    fn new(
-        member: &Member,
-        proxies: &Matcher,
-        public_config: &mut Option<ClientConfig>,
-    ) -> Result<Self, BoxError> {
-        let mut get_public_config = || match public_config {
-            Some(config) => Ok::<_, BoxError>(config.clone()),
-            None => Ok(public_config.insert(create_tls_config(None)?).clone()),
-        };
+    pub fn create_endpoint(&self, machine: &Machine) -> Result<Arc<Endpoint>, BoxError> {
+        let endpoint = Endpoint::new(machine, self).map(Arc::new);
+        endpoint.map_err(|error| format!("api_url {:?}: {error}", machine.api_url).into())
+    }
+
+    fn get_public_config(&self) -> Result<ClientConfig, BoxError> {
+        if let Some(config) = self.public_config.get() {
+            return Ok(config.clone());
+        }
+        let config = create_tls_config(None)?;
+        Ok(self.public_config.get_or_init(|| config).clone())
+    }
+}
+
+impl Endpoint {
+    fn new(machine: &Machine, factory: &EndpointFactory) -> Result<Self, BoxError> {
         let mut endpoint = Self {
-            base_url: member.api_url.trim_end_matches('/').to_owned(),
-            uri: member.api_url.parse()?,
+            base_url: machine.api_url.trim_end_matches('/').to_owned(),
+            uri: machine.api_url.parse()?,
             tls: None,
             proxy: None,
         };
-        let mut config = match (endpoint.uri.scheme_str(), &member.api_certificate) {
+        let mut config = match (endpoint.uri.scheme_str(), &machine.api_certificate) {
             // A proxy can tunnel TLS, but does not forward cleartext HTTP/2.
             (Some("http"), _) => return Ok(endpoint),
-            (Some("https"), None) => get_public_config()?,
+            (Some("https"), None) => factory.get_public_config()?,
             (Some("https"), Some(pem)) => create_tls_config(Some(pem))
                 .map_err(|error| format!("invalid api_certificate: {error}"))?,
             _ => return Err("expected an http or https URL".into()),
         };
-        if let Some(proxy) = proxies.intercept(&endpoint.uri)
+        if let Some(proxy) = factory.proxies.intercept(&endpoint.uri)
             && !is_loopback(get_host(&endpoint.uri))
         {
             let proxy_config = match proxy.uri().scheme_str() {
                 Some("http") => config.clone(),
-                Some("https") => get_public_config()?,
+                Some("https") => factory.get_public_config()?,
                 _ => return Err(format!("the proxy {} is not http or https", proxy.uri()).into()),
             };
             endpoint.proxy = Some((proxy, Arc::new(proxy_config)));

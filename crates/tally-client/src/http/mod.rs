@@ -9,37 +9,42 @@ mod driver;
 mod endpoint;
 mod participation;
 mod pool;
+mod routing;
 mod selection;
 mod timings;
 mod watcher;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use hyper::Method;
-use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
+use hyper::header::CONTENT_TYPE;
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
-use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound, get_wall_time};
+use tally_protocol::{
+    Committee, Manifest, NodeId, Submission, Timestamp, VerifiedRound, get_wall_time,
+};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 pub use self::archive::ArchiveDownload;
 pub use self::awards::RecordReader;
 use self::body::{HttpResponse, describe_error, read_body};
 use self::driver::Driver;
-use self::endpoint::{BoxError, Endpoint};
+use self::endpoint::BoxError;
 pub use self::endpoint::{Socket, SocketLayer};
 use self::pool::Pool;
+use self::routing::Connections;
 pub use self::selection::SelectionRegister;
 pub use self::watcher::Watcher;
 use crate::request::parse_error;
 use crate::watch::get_clock_offset_ms;
 use crate::{
-    Call, DeliveryOptions, Failure, ItemReport, NodeHealth, Profile, Report, Request, Response,
-    Transfer,
+    Call, DeliveryOptions, Failure, ItemReport, NodeHealth, Profile, Report, Request, Router,
+    Transfer, find_shard,
 };
 
 const MAX_ERROR_SIZE: usize = 64 << 10;
@@ -183,7 +188,7 @@ pub struct SubmitOptions {
     pub is_resent: bool,
     /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
-    /// The submissions' round, for [`Transfer::set_round`].
+    /// The submissions' round, for [`Transfer::set_round`]. A round with several shards needs it.
     pub round: Option<Arc<VerifiedRound>>,
     /// The carrier's index in the roster, for [`Transfer::set_carrier_index`].
     pub carrier_index: Option<tally_protocol::CarrierIndex>,
@@ -209,8 +214,15 @@ pub struct Client(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     committee: Committee,
-    pools: Vec<Arc<Pool>>,
+    connections: Connections,
+    router: Mutex<Router>,
+    /// Set once a download of the placements has ended.
+    placements_load: OnceCell<()>,
+    /// Held during a download of the placements that `wrong_shard` has caused.
+    refresh_lock: tokio::sync::Mutex<()>,
     health: NodeHealth,
+    /// For a [`Profile::Pooled`], the health of each shard's machines.
+    shard_health: Vec<NodeHealth>,
     created_at: Instant,
 }
 
@@ -222,26 +234,44 @@ impl Client {
 
     /// Does what [`Self::new`] does for any `profile`.
     pub fn with_profile(committee: Committee, profile: Profile) -> Result<Self, ClientError> {
-        let endpoints = Endpoint::create_all(&committee)?.into_iter();
-        let pools = endpoints
-            .map(|endpoint| Pool::new(endpoint, None))
-            .collect();
-        Ok(Self::from_pools(committee, pools, profile))
+        let (connections, router) = (Connections::new(&committee)?, Router::new(&committee));
+        let routing = (router, OnceCell::new());
+        Ok(Self::from_parts(committee, connections, routing, profile))
     }
 
     /// Returns another carrier's client, which shares only the committee and the TLS settings with
-    /// this one. Its sockets pass through `layer`.
+    /// this one, and starts with its placements. Its sockets pass through `layer`.
     pub fn create_separate(&self, layer: Arc<dyn SocketLayer>) -> Self {
-        let create_pool = |pool: &Arc<Pool>| Pool::new(pool.endpoint.clone(), Some(layer.clone()));
-        let pools = self.0.pools.iter().map(create_pool).collect();
-        Self::from_pools(self.committee().clone(), pools, Profile::Carrier)
+        let connections = self.0.connections.create_separate(layer);
+        let routing = (self.lock_router().clone(), self.0.placements_load.clone());
+        Self::from_parts(
+            self.committee().clone(),
+            connections,
+            routing,
+            Profile::Carrier,
+        )
     }
 
-    fn from_pools(committee: Committee, pools: Vec<Arc<Pool>>, profile: Profile) -> Self {
+    fn from_parts(
+        committee: Committee,
+        connections: Connections,
+        (router, placements_load): (Router, OnceCell<()>),
+        profile: Profile,
+    ) -> Self {
+        let create_health =
+            || NodeHealth::with_profile(&committee, RandomState::new().hash_one(()), profile);
+        let shard_count = match profile {
+            Profile::Carrier => 0,
+            Profile::Pooled => Manifest::MAX_SHARDS,
+        };
         Self(Arc::new(Shared {
-            health: NodeHealth::with_profile(&committee, RandomState::new().hash_one(()), profile),
+            health: create_health(),
+            shard_health: (0..shard_count).map(|_| create_health()).collect(),
             committee,
-            pools,
+            connections,
+            router: Mutex::new(router),
+            placements_load,
+            refresh_lock: tokio::sync::Mutex::default(),
             created_at: Instant::now(),
         }))
     }
@@ -255,70 +285,16 @@ impl Client {
         self.0.created_at.elapsed()
     }
 
-    /// Sends a `POST` if there is a `body` with its content type, and otherwise a `GET`.
+    /// Does [`send_request`] with the coordinator of `node`.
     async fn send_request(
         &self,
         node: NodeId,
         builder: hyper::http::request::Builder,
-        (path, body): (&str, Option<(&str, Bytes)>),
+        target: (&str, Option<(&str, Bytes)>),
         header_timeout: Duration,
     ) -> Result<HttpResponse, BoxError> {
-        let pool = self.0.pools.get(usize::from(node.0).wrapping_sub(1));
-        let pool =
-            pool.ok_or_else(|| format!("the committee has nodes 1 to {}", self.0.pools.len()))?;
-        let builder = builder.uri(format!("{}{path}", pool.endpoint.base_url));
-        let request = match body {
-            Some((content_type, bytes)) => builder
-                .method(Method::POST)
-                .header(CONTENT_TYPE, content_type)
-                .body(bytes.into()),
-            None => builder.body(Bytes::new().into()),
-        };
-        pool.send_request(request?, header_timeout).await
-    }
-
-    /// Sends a request of the core. `on_progress` gets the size of a successful response so far.
-    async fn execute(&self, request: &Request, on_progress: impl Fn(usize)) -> Response {
-        let exchange = async {
-            let builder = hyper::Request::builder().header(ACCEPT_ENCODING, "gzip");
-            let target = (&*request.get_path(), request.get_body());
-            let response = self
-                .send_request(request.node, builder, target, request.timeout())
-                .await?;
-            let http_status = response.status();
-            let retry_after = response.headers().get(RETRY_AFTER).cloned();
-            let report_progress = |received_size| {
-                if http_status.is_success() {
-                    self.0
-                        .health
-                        .handle_progress(self.now(), request, received_size);
-                    on_progress(received_size);
-                }
-            };
-            report_progress(0);
-            let body = read_body(response, request.max_response_size(), report_progress);
-            let body = match request.get_body_timeout(http_status.is_success()) {
-                Some(timeout) => (tokio::time::timeout(timeout, body).await)
-                    .map_err(|_| format!("the response did not end within {timeout:?}"))??,
-                None => body.await?,
-            };
-            let response = request.parse_response(http_status.as_u16(), &body);
-            // A quota is one carrier's, and the health is that of all who share the client.
-            if let Some(Ok(header)) = retry_after.as_ref().map(|value| value.to_str())
-                && !matches!(&response, Response::Error(error) if error.code == ErrorCode::QuotaExceeded)
-            {
-                (self.0.health).handle_retry_after(self.now(), request, header);
-            }
-            Ok(response)
-        };
-        let response = exchange
-            .await
-            .map_err(describe_error)
-            .unwrap_or_else(Response::Failed);
-        self.0
-            .health
-            .handle_response(self.now(), request, &response);
-        response
+        let pool = self.0.connections.get_coordinator_pool(node)?;
+        send_request(&pool, builder, target, header_timeout).await
     }
 
     /// Sends `submission` with failover until every item has a verified verdict or the timeout
@@ -345,6 +321,11 @@ impl Client {
         options: SubmitOptions,
         mut on_verdict: impl FnMut(usize, usize, &ItemReport),
     ) -> Vec<Report> {
+        if let Some((round, first)) = options.round.as_ref().zip(submissions.first())
+            && find_shard(round, &first.header().carrier).is_some()
+        {
+            self.load_placements().await;
+        }
         let offset_ms = get_clock_offset_ms(get_wall_time(), self.now());
         let convert_time =
             |time: Timestamp| Duration::from_millis(time.0.saturating_add_signed(-offset_ms));
@@ -366,6 +347,7 @@ impl Client {
             transfer.mark_resent();
         }
         let mut driver = Driver::new(self, transfer);
+        driver.shard = driver.operation.shard();
         let report_verdicts = |transfer: &mut Transfer| {
             for (index, item_index, item) in transfer.take_verdicts() {
                 on_verdict(index, item_index, item);
@@ -384,7 +366,7 @@ impl Client {
             sent_at: self.now(),
         };
         let status = self
-            .execute(&request, |_| {})
+            .execute(&request, None, |_| {})
             .await
             .into_status(self.committee());
         Ok(*status.map_err(|failure| ClientError::from_failure(node, failure))?)
@@ -395,6 +377,24 @@ impl Client {
         let nodes = self.committee().nodes().iter();
         join_all(nodes.map(|node| async move { (node, self.get_status(node).await) })).await
     }
+}
+
+/// Sends a `POST` if there is a `body` with its content type, and otherwise a `GET`.
+async fn send_request(
+    pool: &Arc<Pool>,
+    builder: hyper::http::request::Builder,
+    (path, body): (&str, Option<(&str, Bytes)>),
+    header_timeout: Duration,
+) -> Result<HttpResponse, BoxError> {
+    let builder = builder.uri(format!("{}{path}", pool.endpoint.base_url));
+    let request = match body {
+        Some((content_type, bytes)) => builder
+            .method(Method::POST)
+            .header(CONTENT_TYPE, content_type)
+            .body(bytes.into()),
+        None => builder.body(Bytes::new().into()),
+    };
+    pool.send_request(request?, header_timeout).await
 }
 
 /// Returns the response if its status is a success, and otherwise why the request failed.

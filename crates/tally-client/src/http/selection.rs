@@ -146,7 +146,7 @@ impl Client {
                 call: Call::Document(document.clone()),
                 sent_at: self.now(),
             };
-            match self.execute(&request, |_| {}).await {
+            match self.execute(&request, None, |_| {}).await {
                 Response::Body(body) => decode_openings(round, checkpoint, &body)
                     .map(Some)
                     .map_err(convert_document_error),

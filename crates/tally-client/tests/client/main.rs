@@ -19,6 +19,8 @@ mod model;
 mod pipeline;
 mod prepare;
 #[cfg(feature = "http")]
+mod shards;
+#[cfg(feature = "http")]
 mod transport;
 mod uplink;
 mod watch;

@@ -4,10 +4,12 @@ mod changes;
 mod file;
 
 use std::fs;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use tally_protocol::{Carrier, EnrolmentRequest};
+use serde::Serialize;
+use tally_protocol::{Carrier, EnrolmentRequest, ShardIndex};
 use tally_sheets::{
     CarrierStatus, Format, RosterEntry, RosterSheet, read_roster, read_roster_sheet, write_roster,
 };
@@ -23,6 +25,7 @@ use crate::sheets::{InputErrors, print_warnings};
 const MAX_REQUEST_SIZE: u64 = 16 << 10;
 /// The number of changed carriers that are named as text.
 const PRINTED_ID_COUNT: usize = 50;
+const SHARD_TITLE: &str = "shard";
 
 /// The `--roster` option.
 #[derive(clap::Args)]
@@ -79,6 +82,9 @@ enum Command {
         /// Write a .csv or .xlsx file instead of printing.
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
+        /// Add the column `shard`: each carrier's shard in a round with this many.
+        #[arg(long, value_name = "COUNT", value_parser = super::create::parse_shard_count)]
+        shards: Option<NonZeroU8>,
         #[command(flatten)]
         roster: RosterArgument,
     },
@@ -118,8 +124,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         }
         Command::List {
             output: path,
+            shards,
             roster,
-        } => list_carriers(&roster.roster_path, path.as_deref(), output),
+        } => list_carriers(&roster.roster_path, path.as_deref(), shards, output),
     }?;
     Ok(ExitStatus::Success)
 }
@@ -297,37 +304,67 @@ fn describe_totals(path: &Path, entries: &[RosterEntry]) -> String {
     )
 }
 
-fn list_carriers(path: &Path, export_path: Option<&Path>, output: &Output) -> anyhow::Result<()> {
+#[derive(Serialize)]
+struct ListedCarrier<'a> {
+    #[serde(flatten)]
+    entry: &'a RosterEntry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    shard: Option<ShardIndex>,
+}
+
+/// Sets the column `shard` of `sheet`, which an earlier export may have added.
+fn set_shard_column(sheet: &mut RosterSheet, shard_count: NonZeroU8) {
+    let titles = &mut sheet.detail_titles;
+    let index = (titles.iter().position(|title| title == SHARD_TITLE)).unwrap_or_else(|| {
+        titles.push(SHARD_TITLE.to_owned());
+        titles.len() - 1
+    });
+    for entry in &mut sheet.entries {
+        entry.details.resize(titles.len(), String::new());
+        entry.details[index] =
+            ShardIndex::select(&entry.carrier.public_key, shard_count).to_string();
+    }
+}
+
+fn list_carriers(
+    path: &Path,
+    export_path: Option<&Path>,
+    shard_count: Option<NonZeroU8>,
+    output: &Output,
+) -> anyhow::Result<()> {
     let mut errors = InputErrors::default();
-    let sheet = errors.read_sheet(path, read_roster_sheet);
+    let mut sheet = errors.read_sheet(path, read_roster_sheet);
     errors.into_result()?;
     print_warnings(path, &sheet.warnings, output);
-    let entries = sheet.entries;
     if let Some(export_path) = export_path {
-        let bytes = write_roster(
-            Format::from_path(export_path)?,
-            &sheet.detail_titles,
-            &entries,
-        )?;
+        if let Some(shard_count) = shard_count {
+            set_shard_column(&mut sheet, shard_count);
+        }
+        let (format, entries) = (Format::from_path(export_path)?, &sheet.entries);
+        let bytes = write_roster(format, &sheet.detail_titles, entries)?;
         write_file(export_path, |file| file.write_all(&bytes))?;
         let value = serde_json::json!({ "output": export_path.display().to_string(), "row_count": entries.len() });
-        output.print_result(&value, || describe_totals(export_path, &entries));
-    } else {
-        let format_row = |RosterEntry {
-                              carrier, status, ..
-                          }: &RosterEntry| {
-            [
-                carrier.id.clone(),
-                status.code().to_owned(),
-                carrier.public_key.to_string(),
-            ]
-        };
-        output.print_result(&serde_json::json!({ "carriers": entries }), || {
-            format_table(
-                ["carrier_id", "status", "public_key"],
-                entries.iter().map(format_row),
-            )
-        });
+        output.print_result(&value, || describe_totals(export_path, entries));
+        return Ok(());
     }
+    let carriers = Vec::from_iter(sheet.entries.iter().map(|entry| ListedCarrier {
+        entry,
+        shard: shard_count.map(|count| ShardIndex::select(&entry.carrier.public_key, count)),
+    }));
+    let format_row = |ListedCarrier { entry, shard }: &ListedCarrier| {
+        [
+            entry.carrier.id.clone(),
+            entry.status.code().to_owned(),
+            entry.carrier.public_key.to_string(),
+            shard.map(|shard| shard.to_string()).unwrap_or_default(),
+        ]
+    };
+    output.print_result(&serde_json::json!({ "carriers": carriers }), || {
+        let shard_title = shard_count.map_or("", |_| SHARD_TITLE);
+        format_table(
+            ["carrier_id", "status", "public_key", shard_title],
+            carriers.iter().map(format_row),
+        )
+    });
     Ok(())
 }

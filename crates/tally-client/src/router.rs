@@ -1,0 +1,194 @@
+//! Chooses which machine of a firm gets a request, by the firms' placements.
+//!
+//! A carrier talks to the machines of its own shard, also for the status and the documents that every
+//! machine serves, so it keeps as few connections as in a round with one shard.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tally_protocol::api::ErrorCode;
+use tally_protocol::{
+    Committee, Machine, NodeId, NodeSet, Placements, PublicKey, ShardIndex, VerifiedRound,
+};
+
+use crate::document::DocumentHost;
+use crate::{Call, Document, NodeHealth, Request, Response};
+
+/// The shortest time between two downloads of the placements that failed machines cause.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Returns the shard of the carrier with `key`, or `None` if `round` has only the coordinators' log.
+pub fn find_shard(round: &VerifiedRound, key: &PublicKey) -> Option<ShardIndex> {
+    (round.shard_count().get() > 1).then(|| round.get_carrier_shard(key))
+}
+
+impl Response {
+    /// Returns whether the machine does not run the request's shard. A driver then makes the [`Refresh`],
+    /// and sends the request once more if its route has changed.
+    pub fn is_misrouted(&self) -> bool {
+        matches!(self, Self::Error(error) if error.code == ErrorCode::WrongShard)
+    }
+}
+
+/// Where a request goes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    /// The machine and its index in the firm's placement, or `None` for the coordinator.
+    pub machine: Option<(usize, Machine)>,
+    /// The path and query, to be appended to the machine's `api_url`.
+    pub path: String,
+}
+
+/// The download of the placements that a response calls for. It goes to the machine that has just
+/// answered, so it needs no new connection.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refresh {
+    /// The request. Pass its response to [`Router::add_placements`].
+    pub request: Request,
+    /// Where it goes.
+    pub route: Route,
+}
+
+/// What a client knows about the firms' machines.
+#[derive(Clone, Debug)]
+pub struct Router {
+    committee: Committee,
+    placements: Arc<Placements>,
+    home_shard: Option<ShardIndex>,
+    /// When the last download of the placements started.
+    refreshed_at: Option<Duration>,
+    /// The firms of which a further machine has failed since then.
+    failed_nodes: NodeSet,
+}
+
+impl Router {
+    /// Starts without placements, so that every request goes to a coordinator.
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            committee: committee.clone(),
+            placements: Arc::default(),
+            home_shard: None,
+            refreshed_at: None,
+            failed_nodes: NodeSet::default(),
+        }
+    }
+
+    /// The latest verified placements.
+    pub fn placements(&self) -> &Placements {
+        &self.placements
+    }
+
+    /// The shard whose machines get the requests that any machine answers.
+    pub fn home_shard(&self) -> Option<ShardIndex> {
+        self.home_shard
+    }
+
+    /// Sets [`Self::home_shard`] to a result of [`find_shard`].
+    pub fn set_home_shard(&mut self, shard: Option<ShardIndex>, health: &NodeHealth) {
+        self.update_home_machines(health, |router| router.home_shard = shard);
+    }
+
+    /// Adds the newer placements in `bytes`, which may be from anyone, and returns whether there were any.
+    pub fn add_placements(&mut self, bytes: &[u8], health: &NodeHealth) -> bool {
+        let mut placements = Placements::clone(&self.placements);
+        let has_changed = placements.merge(&self.committee, bytes) == Ok(true);
+        if has_changed {
+            self.update_home_machines(health, |router| router.placements = Arc::new(placements));
+        }
+        has_changed
+    }
+
+    /// Applies `change`, and tells `health` to which firms the next request needs a new connection.
+    fn update_home_machines(&mut self, health: &NodeHealth, change: impl FnOnce(&mut Self)) {
+        let previous = self.clone();
+        change(self);
+        for node in self.committee.nodes().iter() {
+            if previous.find_machine(node, previous.home_shard)
+                != self.find_machine(node, self.home_shard)
+            {
+                health.lock().get_record_mut(node).heard_at = None;
+            }
+        }
+    }
+
+    fn find_machine(&self, node: NodeId, shard: Option<ShardIndex>) -> Option<(usize, &Machine)> {
+        let (shard, firm) = (shard?, &self.committee.get_member(node)?.public_key);
+        let placement = &self.placements.get_signed(firm)?.placement;
+        let machine = placement.get_machine(shard)?;
+        Some((placement.get_machine_index(shard), machine))
+    }
+
+    /// Returns where `request` goes. `shard` is [`Transfer::shard`](crate::Transfer::shard) for the
+    /// requests of a transfer.
+    pub fn get_route(&self, request: &Request, shard: Option<ShardIndex>) -> Route {
+        // More failures than the committee tolerates suggest that the placements are outdated.
+        let are_machines_trusted = self.failed_nodes.len() < self.committee.blocking_minority();
+        let home_shard = shard.or(self.home_shard.filter(|_| are_machines_trusted));
+        let mut path = request.get_path();
+        let shard = match &request.call {
+            Call::Status | Call::StatusChange { .. } => home_shard,
+            Call::Document(document) => match document.host {
+                DocumentHost::AnyMachine => home_shard,
+                DocumentHost::Shard(shard) => Some(shard),
+                DocumentHost::Coordinator => None,
+            },
+            _ => shard.inspect(|shard| {
+                let separator = if path.contains('?') { '&' } else { '?' };
+                path = format!("{path}{separator}shard={shard}");
+            }),
+        };
+        let machine = self.find_machine(request.node, shard);
+        Route {
+            machine: machine.map(|(index, machine)| (index, machine.clone())),
+            path,
+        }
+    }
+
+    /// Returns the base URL of the machine of `route`, which is a route to `node`.
+    pub fn get_api_url<'a>(&'a self, node: NodeId, route: &'a Route) -> Option<&'a str> {
+        let api_url = match &route.machine {
+            Some((_, machine)) => &machine.api_url,
+            None => &self.committee.get_member(node)?.api_url,
+        };
+        Some(api_url.trim_end_matches('/'))
+    }
+
+    /// Records the `response` to `request` on `route`, and returns the download that is now due.
+    pub fn handle_response(
+        &mut self,
+        now: Duration,
+        (request, route): (&Request, &Route),
+        response: &Response,
+    ) -> Option<Refresh> {
+        if matches!(response, Response::Failed(_)) {
+            if route.machine.is_some() {
+                self.failed_nodes.insert(request.node);
+            }
+            return None;
+        }
+        let is_due = match self.refreshed_at {
+            None => self.home_shard.is_some() || !self.failed_nodes.is_empty(),
+            Some(time) => !self.failed_nodes.is_empty() && now >= time + REFRESH_INTERVAL,
+        };
+        (response.is_misrouted() || is_due).then(|| {
+            let document = self.start_refresh(now);
+            Refresh {
+                route: Route {
+                    machine: route.machine.clone(),
+                    path: document.get_path(request.node),
+                },
+                request: Request {
+                    node: request.node,
+                    call: Call::Document(document),
+                    sent_at: now,
+                },
+            }
+        })
+    }
+
+    /// Records that a download of the placements starts, and returns their name.
+    pub fn start_refresh(&mut self, now: Duration) -> Document {
+        (self.refreshed_at, self.failed_nodes) = (Some(now), NodeSet::default());
+        Document::for_placements(&self.committee)
+    }
+}
