@@ -47,7 +47,7 @@ pub use award::{
     LaneAward, LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
     PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, SelectionRequest,
     SelectionState, Standing, StandingTree, count_awards, create_shortfall, derive_award_secret,
-    derive_blinding, draw_awards,
+    derive_blinding, draw_awards, sum_bid_ids,
 };
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};

@@ -17,13 +17,13 @@ use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
 use crate::ledger::{Endorsements, Ledger, Stage};
 use crate::peers::Peers;
-use crate::seam::ShardSource;
+use crate::summary::{ShardSource, merge_declarations};
 use crate::timer::Timer;
 use crate::{ArchivePlan, BatchId, Write};
 
 /// How long a certified round stays open for live nodes that have not finished their archive, and for
 /// this node's receipts.
-const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A job's result: the conclusion and the encoded plan of the whole archive, or an unreadable batch.
 pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, EncodedPlan), BatchId>);
@@ -148,8 +148,8 @@ impl Checkpointer {
                 let plan = encode_versioned(&create_plan()).into();
                 self.store_plan(context, conclusion, plan);
             }
-            (Stage::ClaimsClosed, Some(plan)) => {
-                self.is_planned = start_final_plan(context, shard, plan);
+            (Stage::ClaimsClosed, Some(plan)) if let Some(round) = &ledger.round => {
+                self.is_planned = start_final_plan(context, round, shard, plan);
             }
             _ => {}
         }
@@ -218,28 +218,28 @@ impl Checkpointer {
 /// Starts the job that adds the claims to `plan`, and returns whether they were ready for it.
 fn start_final_plan(
     context: &mut Context,
+    round: &Arc<VerifiedRound>,
     shard: &dyn ShardSource,
     plan: &Arc<ArchivePlan>,
 ) -> bool {
-    let is_ready = shard.is_complete(ItemKind::Claim);
-    let Some(bids) = shard.get_closed_bids().filter(|_| is_ready) else {
+    let (Some(read_claims), Some(result)) = (shard.get_claim_reader(), plan.result.clone()) else {
         return false;
     };
-    let has_declarations = !bids.round.has_public_claims();
     let (plan, claim_batches) = (plan.clone(), shard.list_accepted_batches(ItemKind::Claim));
-    let claims = match has_declarations {
-        true => Vec::new(),
-        false => shard.list_claims(),
+    let claims = match round.has_public_claims() {
+        true => shard.list_claims(),
+        false => Vec::new(),
     };
+    let round = round.clone();
     context.run_job("plan_archive", move |source, _| {
         let mut plan = ArchivePlan {
             claim_batches,
             claims,
             ..ArchivePlan::clone(&plan)
         };
-        if has_declarations {
-            match bids.collect_declarations(&plan.claim_batches, source) {
-                Ok(declarations) => plan.declarations = Some(declarations),
+        if !round.has_public_claims() {
+            match read_claims(source) {
+                Ok(parts) => plan.declarations = Some(merge_declarations(&round, &result, parts)),
                 Err(missing) => return FinalPlan(Err(missing)),
             }
         }

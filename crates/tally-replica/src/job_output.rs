@@ -14,6 +14,7 @@ use crate::job::IntoJobOutput;
 use crate::ledger::VerifiedDealing;
 use crate::log::LoadedRecords;
 use crate::shard_replica::VerifiedResult;
+use crate::summary::SummaryOutput;
 
 /// Defines [`Output`], an enum for each part, and the conversion from each variant's type.
 macro_rules! define_output {
@@ -44,6 +45,7 @@ define_output! {
         Screened(Screened),
         Verdicts(Verdicts),
         Execution(ExecutionOutput),
+        Summary(SummaryOutput),
         /// The items of stored batches that a closed set lacks.
         UncountedItems(Vec<ItemId>),
     }

@@ -57,7 +57,8 @@ mod summary;
 mod timer;
 
 pub use archive_plan::{
-    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, read_accepted_items,
+    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, PlanError,
+    ShardPlan, read_accepted_items,
 };
 pub use batch::{Batch, BatchContent, BatchId, BatchOrigin};
 pub use certified_outcomes::CertifiedOutcomes;

@@ -23,8 +23,9 @@ use crate::job_output::{LogOutput, Output, ShardTrackerOutput};
 use crate::log::Log;
 use crate::peers::OwnState;
 use crate::report::{Part, REFRESH_INTERVAL};
-use crate::seam::{RoundState, ShardSource, ShardStatus};
+use crate::seam::{RoundState, ShardStatus};
 use crate::shard::Shard;
+use crate::summary::ShardSource;
 use crate::{
     AcceptedItems, Action, ArchivePlan, Batch, Config, ControlReport, Envelope, Event, Now,
     ShardReport, StoredState, get_current_round,
@@ -61,7 +62,7 @@ struct PendingShards {
 /// Returns what decryption and the checkpoint read.
 fn select_source<'a>(shard: &'a Shard, shards: &'a Option<ShardTracker>) -> &'a dyn ShardSource {
     match shards {
-        Some(_) => shard,
+        Some(shards) => &shards.summaries,
         None => shard,
     }
 }

@@ -7,7 +7,7 @@
 //! | [`RoundState`] | This firm's coordinator | The terms, the keys and the result |
 //! | [`CloseReport`], [`ShardStatus`] | This firm's shard | Whether it had an outage and has sealed; its counts |
 //! | [`FinalDeadline`] | The coordinator | That nothing delays this node's seal |
-//! | [`ShardSource`] | The shard, on request | The accepted set, its totals and its batches |
+//! | [`ShardSource`](crate::summary::ShardSource) | The shard, on request | The accepted set, its totals and its batches |
 //!
 //! Between separate logs, the [reports](crate::report) carry these values.
 
@@ -17,12 +17,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::api::Phase;
 use tally_protocol::{
-    ClosedSet, Decision, Digest, Directive, ItemKind, Manifest, PublishedResult, Timestamp,
-    VerifiedRound,
+    Decision, Digest, Directive, ItemKind, Manifest, PublishedResult, Timestamp, VerifiedRound,
 };
 
-use crate::execution::{ClosedBids, Totals};
-use crate::{AcceptedItems, Deadline};
+use crate::Deadline;
 
 /// What a log allows at its current position. Stages only move forward.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -201,34 +199,4 @@ impl ShardStatus {
             diverged_height: self.diverged_height.or(other.diverged_height),
         }
     }
-}
-
-/// Builds the set of the accepted bids. It sorts every lane, so it belongs in a job.
-pub(crate) type BuildSet = Box<dyn FnOnce() -> ClosedSet + Send>;
-
-/// What decryption and the checkpoint ask a shard for.
-pub(crate) trait ShardSource {
-    /// Bids are only ever added, so their number identifies the accepted set.
-    fn get_accepted_bid_count(&self) -> usize;
-
-    /// Returns whether no bid waits for verification, and few for ordering.
-    fn is_idle(&self) -> bool;
-
-    /// Returns whether the set of `kind` is closed, and this node has verified all of it.
-    fn is_complete(&self, kind: ItemKind) -> bool;
-
-    /// Returns whether both sets are complete, and every block of them is certified.
-    fn has_every_receipt(&self) -> bool;
-
-    /// Returns the bids accepted so far and their encrypted totals, unless a bid is not in the totals.
-    fn get_accepted_set(&self) -> Option<(BuildSet, Arc<Totals>)>;
-
-    /// Returns the closed set with its result, if both are known and none of its batches is missing.
-    fn get_closed_bids(&self) -> Option<Arc<ClosedBids>>;
-
-    /// Returns the batches with an accepted item of `kind`, in log order.
-    fn list_accepted_batches(&self, kind: ItemKind) -> Vec<AcceptedItems>;
-
-    /// Returns the accepted claims of a round with public claims, in the order of the archive.
-    fn list_claims(&self) -> Vec<tally_protocol::Claim>;
 }

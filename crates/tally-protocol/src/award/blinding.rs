@@ -19,12 +19,14 @@ pub fn derive_blinding(
     round: &VerifiedRound,
     bid_ids: impl IntoIterator<Item = ItemId>,
 ) -> Option<Digest> {
-    (round.manifest().format >= Format::V3).then(|| {
-        let sum = bid_ids.into_iter().fold([0_u8; 32], |sum, id| {
-            std::array::from_fn(|index| sum[index] ^ id.0[index])
-        });
-        hash("tally v3 blinding", &sum)
-    })
+    (round.manifest().format >= Format::V3)
+        .then(|| hash("tally v3 blinding", &sum_bid_ids(bid_ids).0))
+}
+
+/// Returns the XOR of `bid_ids`, which can replace them in [`derive_blinding`].
+pub fn sum_bid_ids(bid_ids: impl IntoIterator<Item = ItemId>) -> ItemId {
+    let add_id = |sum: [u8; 32], id: ItemId| std::array::from_fn(|index| sum[index] ^ id.0[index]);
+    ItemId(bid_ids.into_iter().fold([0; 32], add_id))
 }
 
 /// Puts `declarers`, which are in ascending order of carrier, in the order of the draw. It depends on

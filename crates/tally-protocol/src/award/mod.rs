@@ -11,7 +11,7 @@ mod standing;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::AwardSecret;
 
-pub use self::blinding::{StandingTree, derive_blinding};
+pub use self::blinding::{StandingTree, derive_blinding, sum_bid_ids};
 pub use self::claims::{Claim, PublishedClaims, draw_awards};
 pub use self::counts::{DeclaredTotal, LaneCount, PublishedTotals, count_awards};
 pub use self::declarations::{

@@ -1,6 +1,7 @@
 //! The layout of a round's archive. The bulk stays in the batch store and is never copied.
 
 mod public;
+mod shard;
 
 use std::io::{self, Read, Write};
 use std::sync::{Arc, LazyLock};
@@ -15,6 +16,7 @@ use tally_protocol::{
 };
 
 pub use self::public::{CiphertextIndexer, CiphertextRun};
+pub use self::shard::{PlanError, ShardPlan};
 use crate::{BatchId, BatchSource};
 
 /// A batch of submissions, and for each of its items whether it was accepted there.
@@ -41,6 +43,9 @@ pub struct ArchivePlan {
     /// The accepted declarations of a later round, once its claim period is over. The plan of a
     /// version 1 round is encoded without this field.
     pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
+    /// Present if this is the plan of one of several shards. The plan of a round with one shard is encoded
+    /// without this field.
+    pub shard: Option<ShardPlan>,
 }
 
 impl BorshSerialize for ArchivePlan {
@@ -49,6 +54,9 @@ impl BorshSerialize for ArchivePlan {
         (&self.result, &self.claim_batches, &self.claims).serialize(writer)?;
         if self.can_have_declarations() {
             self.declarations.serialize(writer)?;
+        }
+        if self.has_several_shards() {
+            self.shard.serialize(writer)?;
         }
         Ok(())
     }
@@ -62,6 +70,9 @@ impl BorshDeserialize for ArchivePlan {
         if plan.can_have_declarations() {
             plan.declarations = <_>::deserialize_reader(reader)?;
         }
+        if plan.has_several_shards() {
+            plan.shard = <_>::deserialize_reader(reader)?;
+        }
         Ok(plan)
     }
 }
@@ -71,9 +82,16 @@ impl ArchivePlan {
         (self.round.as_ref()).is_some_and(|round| round.manifest.format != Format::V1)
     }
 
+    fn has_several_shards(&self) -> bool {
+        (self.round.as_ref()).is_some_and(|round| round.manifest.shard_count.get() > 1)
+    }
+
     /// Returns whether this is the plan that `checkpoint` certifies. A node that skipped to the
     /// checkpoint may have stored only the round, or the plan up to the result.
     pub fn is_final(&self, checkpoint: &Checkpoint) -> bool {
+        if let Some(shard) = &self.shard {
+            return self.is_final_for_shard(shard, checkpoint);
+        }
         match (&self.result, checkpoint.conclusion) {
             (Some(_), conclusion) => self.get_conclusion() == Some(conclusion),
             (None, conclusion) => {

@@ -37,7 +37,8 @@ use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::job_output::CoordinatorOutput;
 use crate::ledger::{ExtensionPreview, Ledger, VerifiedDealing};
 use crate::log::{Log, Position};
-use crate::seam::{CloseReport, FinalDeadline, RoundState, ShardSource};
+use crate::seam::{CloseReport, FinalDeadline, RoundState};
+use crate::summary::ShardSource;
 use crate::{ArchivePlan, Batch, BatchId, Directory, Message, StoredState};
 
 pub(crate) struct Coordinator {

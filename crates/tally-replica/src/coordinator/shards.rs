@@ -21,6 +21,7 @@ use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::report::KINDS;
 use crate::seam::{CloseReport, FinalDeadline, Outage, ShardStatus};
+use crate::summary::ShardSummaries;
 use crate::{Deadline, Message, ShardReport, SummaryId, UptimeReport};
 
 /// A replica whose report has not changed for this long is taken to be down.
@@ -54,11 +55,13 @@ pub(crate) struct ShardTracker {
     hold_meter: Option<UptimeMeter>,
     uptime_records: Vec<Bytes>,
     exchange: SummaryExchange,
+    pub summaries: ShardSummaries,
 }
 
 impl ShardTracker {
     pub fn new(round: Arc<VerifiedRound>, relays: Relays, uptime_records: Vec<Bytes>) -> Self {
         Self {
+            summaries: ShardSummaries::new(round.shard_count()),
             round,
             reports: BTreeMap::new(),
             counts: ShardStatus::default(),
@@ -132,6 +135,8 @@ impl ShardTracker {
         for (kind, summary) in KINDS.into_iter().zip(&report.summaries) {
             (self.exchange).add_report(&self.round, SummaryId { shard, kind }, summary);
         }
+        let draft = &report.summaries[ItemKind::Bid as usize].summary;
+        self.summaries.set_draft(shard, draft.0.clone());
         self.reports.insert(shard, (report, context.now.monotonic));
         let sum = self.sum_statuses();
         if !sum.is_resuming
@@ -162,7 +167,7 @@ impl ShardTracker {
             for shard in self.round.list_shards() {
                 let (id, is_running) = (SummaryId { shard, kind }, self.is_running(context, shard));
                 match self.exchange.get_summary(id) {
-                    Some(_) => {}
+                    Some(summary) => self.summaries.set_certified(shard, summary.clone()),
                     None => {
                         (self.exchange).request_summary(context, log.peers.live(), id, is_running)
                     }

@@ -153,7 +153,7 @@ impl Checks {
             return folded.clone();
         }
         let (signer, id) = inputs.plaintexts.find_record(index, digest)?;
-        let totals = (inputs.preparation).get_weighted_totals(&inputs.keys.set, index)?;
+        let totals = inputs.preparation.get_weighted_totals(index)?;
         let decoder = inputs.keys.decoder.clone();
         self.folded_chunks.insert((index, digest), None);
         context.run_job("fold_plaintext", move |source, _| {

@@ -262,6 +262,7 @@ impl Decryption {
         combiners: NodeSet,
         share: Option<Arc<KeyShare>>,
     ) {
+        self.preparation.discard_stale_totals(&self.partial);
         let Some(set) = self.partial.draft_set().cloned() else {
             return;
         };

@@ -2,38 +2,40 @@
 //!
 //! The last bid is usually executed seconds before the set is closed, and the workers are idle in
 //! between. So the node drafts its shares in memory for the bids accepted so far. If one more is
-//! accepted, the draft is dropped; nothing leaves until the draft's set is the closed one.
+//! accepted, the draft is dropped; nothing leaves until the draft's set is the closed one. With several
+//! shards, a draft rests on uncertified summaries, and is dropped unless exactly those are certified.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_crypto::threshold::{EncodedTotal, KeyShare, PublicKeySet, create_decryption_shares};
-use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex};
+use tally_protocol::{ClosedSet, ItemKind, LaneIndex, VerifiedRound};
 use zeroize::Zeroizing;
 
 use crate::context::Context;
 use crate::dkg::{ReleaseGate, Secrets};
-use crate::execution::{TotalError, Totals};
+use crate::execution::TotalError;
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
-use crate::seam::ShardSource;
-use crate::timer::Timer;
+use crate::summary::{AcceptedSet, ShardSource};
 use crate::{BatchId, BatchSource};
 
-/// How long no bid must have been accepted, after the close, before a draft starts.
-const SETTLING_TIME: Duration = Duration::from_millis(250);
-
 pub(crate) enum PartialDecryptionOutput {
-    /// The empty draft for this number of accepted bids.
-    Draft(usize, Draft),
+    /// The empty draft for this [`ShardSource::get_bid_version`], unless a summary is malformed.
+    Draft(usize, Option<Draft>),
     Chunk {
-        set: Digest,
+        draft: DraftId,
         chunk: usize,
         progress: Progress,
     },
 }
+
+/// Identifies a draft within one run. The digest of its set does not, since that does not bind the totals
+/// of an uncertified summary.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct DraftId(usize);
 
 pub(crate) enum Progress {
     Summed(Result<Vec<EncodedTotal>, TotalError>),
@@ -52,17 +54,21 @@ struct Chunk {
 }
 
 pub(crate) struct Draft {
+    id: DraftId,
+    round: Arc<VerifiedRound>,
     set: Arc<ClosedSet>,
-    totals: Arc<Totals>,
+    bids: Arc<dyn AcceptedSet>,
     chunks: Vec<Chunk>,
 }
 
 #[derive(Default)]
 pub(crate) struct PartialDecryption {
-    /// The number of accepted bids, and when it last changed. Bids are only ever added, so the
-    /// number identifies the set.
-    accepted: (usize, Duration),
+    /// The [`ShardSource::get_bid_version`] of `draft`.
+    bid_version: usize,
+    /// Whether no draft can be built for `bid_version`.
+    is_malformed: bool,
     draft: Option<Draft>,
+    last_draft_id: DraftId,
     is_building_set: bool,
     is_closed: bool,
     gate: ReleaseGate,
@@ -90,6 +96,11 @@ impl PartialDecryption {
     /// The set of the bids accepted so far, once it is drafted. It may still change.
     pub fn draft_set(&self) -> Option<&Arc<ClosedSet>> {
         self.draft.as_ref().map(|draft| &draft.set)
+    }
+
+    /// Identifies [`Self::draft_set`] and its totals.
+    pub fn get_draft_id(&self) -> Option<DraftId> {
+        self.draft.as_ref().map(|draft| draft.id)
     }
 
     /// Returns the totals of a chunk of [`Self::draft_set`], once they are summed.
@@ -121,19 +132,21 @@ impl PartialDecryption {
         output: PartialDecryptionOutput,
     ) {
         self.running_job_count -= 1;
-        let (set, index, progress) = match output {
-            PartialDecryptionOutput::Draft(bid_count, draft) => {
+        let (id, index, progress) = match output {
+            PartialDecryptionOutput::Draft(bid_version, draft) => {
                 (self.is_building_set, self.draft_time) = (false, context.now.monotonic);
-                self.draft = (bid_count == self.accepted.0).then_some(draft);
+                if bid_version == self.bid_version {
+                    (self.is_malformed, self.draft) = (draft.is_none(), draft);
+                }
                 return;
             }
             PartialDecryptionOutput::Chunk {
-                set,
+                draft,
                 chunk,
                 progress,
-            } => (set, chunk, progress),
+            } => (draft, chunk, progress),
         };
-        let Some(draft) = self.draft.as_mut().filter(|draft| draft.set.digest == set) else {
+        let Some(draft) = self.draft.as_mut().filter(|draft| draft.id == id) else {
             return;
         };
         let chunk = &mut draft.chunks[index];
@@ -178,7 +191,8 @@ impl PartialDecryption {
         let may_release = self.is_closed
             && sealed_set
                 .is_some_and(|sealed| secrets.try_release(context, sealed, draft.set.digest));
-        for (index, chunk) in draft.chunks.iter_mut().enumerate() {
+        for index in 0..draft.chunks.len() {
+            let chunk = &mut draft.chunks[index];
             if let Some(mut shares) = chunk.unreleased_shares.take_if(|_| may_release)
                 && self.released_chunks.insert(index)
             {
@@ -193,14 +207,14 @@ impl PartialDecryption {
             }
             let needs_shares =
                 chunk.unreleased_shares.is_none() && !self.released_chunks.contains(&index);
-            match (&chunk.totals, &share) {
-                (None, _) => start_sum(context, &draft.set, index, &draft.totals),
+            match (chunk.totals.clone(), &share) {
+                (None, _) => draft.start_sum(context, index),
                 (Some(totals), Some(share)) if needs_shares => {
-                    start_shares(context, &draft.set, index, totals, &keys.key_set, share)
+                    draft.start_shares(context, index, totals, &keys.key_set, share)
                 }
                 _ => continue,
             }
-            chunk.is_running = true;
+            draft.chunks[index].is_running = true;
             self.running_job_count += 1;
         }
         share.filter(|_| may_release)
@@ -208,77 +222,82 @@ impl PartialDecryption {
 
     /// Makes sure that the draft, if any, is for exactly the bids accepted and the lanes withdrawn so far.
     fn update_draft(&mut self, context: &mut Context, ledger: &Ledger, shard: &dyn ShardSource) {
-        let accepted_count = shard.get_accepted_bid_count();
-        if accepted_count != self.accepted.0 {
-            (self.accepted, self.draft) = ((accepted_count, context.now.monotonic), None);
+        let bid_version = shard.get_bid_version();
+        if bid_version != self.bid_version {
+            (self.bid_version, self.is_malformed, self.draft) = (bid_version, false, None);
         }
         let (Some(round), Some(terms)) = (&ledger.round, &ledger.terms) else {
             return;
         };
         self.draft
             .take_if(|draft| draft.set.withdrawn_lanes != terms.withdrawn_lanes);
-        self.is_closed = shard.is_complete(ItemKind::Bid);
+        // Certified summaries can arrive before this node's control log has the last withdrawal.
+        self.is_closed = shard.is_complete(ItemKind::Bid) && ledger.is_closed(ItemKind::Bid);
         let is_past_close = context.get_time() >= terms.close_time;
         if self.draft.is_none()
             && !self.is_building_set
-            && (self.is_closed
-                || is_past_close
-                    && shard.is_idle()
-                    && context
-                        .poll_deadline(Timer::DecryptionDraft, self.accepted.1 + SETTLING_TIME))
-            && let Some((build_set, totals)) = shard.get_accepted_set()
+            && !self.is_malformed
+            && (self.is_closed || is_past_close && shard.poll_settled(context))
+            && let Some(bids) = shard.get_accepted_set()
         {
             self.is_building_set = true;
             self.running_job_count += 1;
-            let (round, withdrawn_lanes) = (round.clone(), terms.withdrawn_lanes.clone());
+            self.last_draft_id.0 += 1;
+            let (id, round) = (self.last_draft_id, round.clone());
+            let withdrawn_lanes = terms.withdrawn_lanes.clone();
             context.run_job("build_closed_set", move |_, _| {
-                let set = Arc::new(build_set().with_withdrawn_lanes(&round, withdrawn_lanes));
-                let chunks = vec![Chunk::default(); set.chunks.len()];
-                let draft = Draft {
-                    set,
-                    totals,
-                    chunks,
-                };
-                PartialDecryptionOutput::Draft(accepted_count, draft)
+                let draft = bids.build_set(&round).map(|set| {
+                    let set = Arc::new(set.with_withdrawn_lanes(&round, withdrawn_lanes));
+                    Draft {
+                        id,
+                        chunks: vec![Chunk::default(); set.chunks.len()],
+                        round,
+                        set,
+                        bids,
+                    }
+                });
+                PartialDecryptionOutput::Draft(bid_version, draft)
             });
         }
     }
 }
 
-fn start_sum(context: &mut Context, set: &Arc<ClosedSet>, chunk: usize, totals: &Arc<Totals>) {
-    let (set, totals) = (set.clone(), totals.clone());
-    context.run_job("sum_lanes", move |source: &dyn BatchSource, _| {
-        let sums = set.chunks[chunk].iter().map(|lane| {
-            let ciphertext = totals.reconcile(*lane, source)?;
-            Ok(EncodedTotal {
-                ciphertext,
-                bid_count: set.lanes[lane.0 as usize].bid_count,
-            })
+impl Draft {
+    fn start_sum(&self, context: &mut Context, chunk: usize) {
+        let (draft, round) = (self.id, self.round.clone());
+        let (set, bids) = (self.set.clone(), self.bids.clone());
+        context.run_job("sum_lanes", move |source: &dyn BatchSource, _| {
+            let sums = set.chunks[chunk].iter().map(|lane| {
+                Ok(EncodedTotal {
+                    ciphertext: bids.sum_lane(&round, *lane, source)?,
+                    bid_count: set.lanes[lane.0 as usize].bid_count,
+                })
+            });
+            PartialDecryptionOutput::Chunk {
+                draft,
+                chunk,
+                progress: Progress::Summed(sums.collect()),
+            }
         });
-        PartialDecryptionOutput::Chunk {
-            set: set.digest,
-            chunk,
-            progress: Progress::Summed(sums.collect()),
-        }
-    });
-}
+    }
 
-fn start_shares(
-    context: &mut Context,
-    set: &ClosedSet,
-    chunk: usize,
-    totals: &Arc<[EncodedTotal]>,
-    key_set: &Arc<PublicKeySet>,
-    share: &Arc<KeyShare>,
-) {
-    let (digest, share_context) = (set.digest, set.get_share_context(chunk as u32));
-    let (totals, key_set, share) = (totals.clone(), key_set.clone(), share.clone());
-    context.run_secret_job("create_shares", move |_, rng| {
-        let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
-        PartialDecryptionOutput::Chunk {
-            set: digest,
-            chunk,
-            progress: Progress::Shared(Zeroizing::new(shares)),
-        }
-    });
+    fn start_shares(
+        &self,
+        context: &mut Context,
+        chunk: usize,
+        totals: Arc<[EncodedTotal]>,
+        key_set: &Arc<PublicKeySet>,
+        share: &Arc<KeyShare>,
+    ) {
+        let (draft, share_context) = (self.id, self.set.get_share_context(chunk as u32));
+        let (key_set, share) = (key_set.clone(), share.clone());
+        context.run_secret_job("create_shares", move |_, rng| {
+            let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
+            PartialDecryptionOutput::Chunk {
+                draft,
+                chunk,
+                progress: Progress::Shared(Zeroizing::new(shares)),
+            }
+        });
+    }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use tally_crypto::bid::Decoder;
 use tally_crypto::threshold::{PublicKeySet, WeightedTotals};
-use tally_protocol::{ClosedSet, Digest};
+use tally_protocol::ClosedSet;
 
+use super::partial::DraftId;
 use super::{DecryptionOutput, PartialDecryption};
 use crate::context::Context;
 
@@ -19,8 +20,8 @@ pub(crate) enum PreparationOutput {
 
 #[derive(Default)]
 pub(super) struct Preparation {
-    /// The digest of the draft, and the secret from which its weights are derived.
-    draft: Option<(Digest, [u8; 32])>,
+    /// The draft, and the secret from which its weights are derived.
+    draft: Option<(DraftId, [u8; 32])>,
     /// By chunk. It is `None` while the job runs.
     weighted_totals: BTreeMap<usize, Option<Arc<WeightedTotals>>>,
     has_started_table: bool,
@@ -28,12 +29,15 @@ pub(super) struct Preparation {
 }
 
 impl Preparation {
-    pub fn get_weighted_totals(
-        &self,
-        set: &ClosedSet,
-        index: usize,
-    ) -> Option<Arc<WeightedTotals>> {
-        self.draft.filter(|(digest, _)| *digest == set.digest)?;
+    /// Drops the work on any draft but the current one of `partial`.
+    pub fn discard_stale_totals(&mut self, partial: &PartialDecryption) {
+        let is_stale = |(id, _): &mut (DraftId, _)| Some(*id) != partial.get_draft_id();
+        if self.draft.take_if(is_stale).is_some() {
+            self.weighted_totals.clear();
+        }
+    }
+
+    pub fn get_weighted_totals(&self, index: usize) -> Option<Arc<WeightedTotals>> {
         self.weighted_totals.get(&index)?.clone()
     }
 
@@ -51,15 +55,13 @@ impl Preparation {
         partial: &PartialDecryption,
         idle_worker_count: usize,
     ) {
-        let Some(set) = partial.draft_set() else {
+        let (Some(set), Some(id)) = (partial.draft_set(), partial.get_draft_id()) else {
             return;
         };
-        self.draft.take_if(|(digest, _)| *digest != set.digest);
         let (_, weight_seed) = *self.draft.get_or_insert_with(|| {
-            self.weighted_totals.clear();
             let mut seed = [0; 32];
             context.rng.fill_bytes(&mut seed);
-            (set.digest, seed)
+            (id, seed)
         });
         // A combiner needs the table before any node needs the weighted totals.
         if self.running_job_count < idle_worker_count

@@ -19,6 +19,7 @@ use super::totals::Location;
 use super::verify::{VerifiedBatch, VerifiedItem};
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest};
+use crate::summary::AcceptedSet;
 use crate::{Limits, StoredState};
 
 #[global_allocator]
@@ -206,10 +207,10 @@ fn measure_replica_steps() {
     execution.handle_output(context, &mut Mempool::default(), output);
 
     execute_items(&mut execution, context, ItemKind::Bid, rng);
-    let get_set = || execution.get_accepted_set().unwrap();
-    let (build_set, totals) = time_step("start of the closed set", get_set);
-    time_step("closed set, in a job", build_set);
-    let take_snapshot = || totals.take_snapshot(ITEM_COUNT as usize);
+    let get_bids = || execution.get_accepted_bids().unwrap();
+    let bids = time_step("start of the closed set", get_bids);
+    time_step("closed set, in a job", || bids.build_set(&round));
+    let take_snapshot = || bids.totals.take_snapshot(ITEM_COUNT as usize);
     time_step("snapshot of two steps, in a job", take_snapshot);
     let batches = time_step("list of batches", || execution.outcomes.bids.get_batches());
     let (result, outcomes) = (create_result(), &execution.outcomes.list);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use tally_protocol::{ClosedSet, Digest, LaneBids, Outcome, ShardSet, VerifiedRound};
+use tally_protocol::{Digest, LaneBids, Outcome, ShardSet, VerifiedRound};
 
 use super::outcome_list::OutcomeList;
 
@@ -42,20 +42,9 @@ pub(super) fn build_shard_set(
     ShardSet::new(round, lanes.into_par_iter().map(copy_lane))
 }
 
-/// Does [`build_shard_set`] for a round with one shard.
-pub(super) fn build_closed_set(
-    round: &VerifiedRound,
-    outcomes: &OutcomeList,
-    bid_count: usize,
-    digests: &CiphertextDigests,
-) -> ClosedSet {
-    let set = build_shard_set(round, outcomes, bid_count, digests);
-    ClosedSet::merge(round, &[set]).expect("the round has one shard")
-}
-
 #[cfg(test)]
 mod tests {
-    use tally_protocol::{ClosedSetBuilder, LaneIndex};
+    use tally_protocol::{ClosedSet, ClosedSetBuilder, LaneIndex};
 
     use super::*;
     use crate::certified_outcomes::create_outcomes;
@@ -81,7 +70,10 @@ mod tests {
         let mut digests = CiphertextDigests::default();
         digests.set_block(2, &ciphertexts[30..]);
         digests.set_block(0, &ciphertexts[..30]);
-        let set = build_closed_set(&round, &outcomes, BID_COUNT, &digests);
-        assert_eq!(set, expected.build(&round));
+        let set = build_shard_set(&round, &outcomes, BID_COUNT, &digests);
+        assert_eq!(
+            ClosedSet::merge(&round, &[set]),
+            Some(expected.build(&round))
+        );
     }
 }

@@ -8,12 +8,12 @@ use rand_core::CryptoRng;
 use rayon::prelude::*;
 use tally_crypto::bid::award::{DeclarationInput, get_declared_ciphertext, verify_declarations};
 use tally_protocol::{
-    CarrierIndex, DeclarationSummary, Declarations, LaneIndex, Outcome, PublishedResult, Ranking,
-    Reason, VerifiedRound, derive_blinding,
+    CarrierIndex, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound, sum_bid_ids,
 };
 
 use super::folded_bids::FoldedBids;
 use super::outcome_list::OutcomeList;
+use crate::summary::ClaimPart;
 use crate::{AcceptedItems, BatchId, BatchSource, read_accepted_items};
 
 /// Where the accepted bid of a carrier on a lane is stored.
@@ -37,6 +37,12 @@ fn sort_locations(outcomes: &OutcomeList, bids: &FoldedBids) -> Vec<BidLocation>
     ));
     locations.sort_unstable_by_key(|location| location.slot);
     locations
+}
+
+/// Splits `list` into the contents of consecutive [`ClaimPart`]s.
+fn split_list<T>(mut list: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
+    let take_part = move || Vec::from_iter(list.by_ref().take(ClaimPart::MAX_LENGTH));
+    std::iter::repeat_with(take_part).take_while(|part| !part.is_empty())
 }
 
 /// The bids of a closed set, with their result.
@@ -69,13 +75,13 @@ impl ClosedBids {
         }
     }
 
-    /// Reads and ranks the declarations in `claim_batches`. It fails with the id of a batch that is
-    /// missing or unreadable.
-    pub fn collect_declarations(
+    /// Reads the declarations in `claim_batches`, and lists the bids. It fails with the id of a batch that
+    /// is missing or unreadable.
+    pub(super) fn read_claims(
         &self,
         claim_batches: &[AcceptedItems],
         source: &dyn BatchSource,
-    ) -> Result<(DeclarationSummary, Arc<Declarations>), BatchId> {
+    ) -> Result<Vec<ClaimPart>, BatchId> {
         let read_answers = |items: &AcceptedItems| {
             let mut answers = Vec::with_capacity(items.1.len());
             for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
@@ -97,10 +103,10 @@ impl ClosedBids {
             .flatten();
         let accepted = (self.outcomes.iter()).filter(|outcome| outcome.refusal.is_none());
         let bid_ids = accepted.take(self.locations.len()).map(|bid| bid.id);
-        let blinding = derive_blinding(&self.round, bid_ids);
-        let declarations = Declarations::new(&self.result, blinding, self.list_bids(), answers);
-        let summary = Ranking::new(&self.round, &declarations).summarize();
-        Ok((summary, Arc::new(declarations)))
+        let mut parts = vec![ClaimPart::IdSum(sum_bid_ids(bid_ids))];
+        parts.extend(split_list(self.list_bids()).map(ClaimPart::Bids));
+        parts.extend(split_list(answers).map(ClaimPart::Answers));
+        Ok(parts)
     }
 
     /// Returns the lane and carrier of every bid.

@@ -11,6 +11,7 @@
 //! Only synced batches are verified, and a root is signed only after its commit is synced. That is
 //! why a receipt means that the bid is on its signers' disks.
 
+mod accepted_bids;
 mod backlog;
 #[cfg(test)]
 mod benchmark;
@@ -37,12 +38,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, ClosedSet, Digest, ItemKind, NodeId, Outcome, OutcomeRoot, PublishedResult,
-    Receipt, ValidBid, VerifiedRound,
+    Certificate, Digest, ItemKind, NodeId, Outcome, OutcomeRoot, PublishedResult, Receipt,
+    ValidBid, VerifiedRound,
 };
 
+pub(crate) use self::accepted_bids::AcceptedBids;
 use self::backlog::Backlog;
-use self::closed_set::{CiphertextDigests, build_closed_set};
+use self::closed_set::CiphertextDigests;
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
 use self::folded_bids::FoldPrefetcher;
@@ -62,6 +64,7 @@ use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::summary::ReadClaims;
 use crate::timer::Timer;
 use crate::{Action, Batch, BatchId, CacheWrite, CertifiedOutcomes};
 
@@ -71,6 +74,8 @@ const PREFETCHED_BATCH_COUNT: usize = 256;
 /// Unordered batches are in the totals once they are verified, so a draft of the closed set has to read
 /// and subtract each. A long split leaves thousands.
 const MAX_IDLE_BATCH_COUNT: usize = 32;
+/// How long no bid must have been accepted, after the close, before a draft starts.
+const SETTLING_TIME: Duration = Duration::from_millis(250);
 /// About 200 ms of verification.
 const BUSY_ITEMS_PER_WORKER: usize = 1_024;
 /// The outcomes after which one poll executes, imports or confirms no further block.
@@ -107,6 +112,8 @@ pub(crate) struct Execution {
     /// The number of leading `blocks` whose batches are being fetched, and of those batches.
     prefetched: (usize, usize),
     closed_kinds: Vec<ItemKind>,
+    /// When a bid was last accepted.
+    acceptance_time: Duration,
     backlog: Backlog,
     closed_bids: Option<Arc<ClosedBids>>,
     fold_prefetcher: FoldPrefetcher,
@@ -273,22 +280,32 @@ impl Execution {
             && self.diverged_height.is_none()
     }
 
-    /// Returns whether no block waits for execution, no batch for a verification job, and few to be ordered.
-    pub fn is_idle(&self) -> bool {
+    /// Returns whether no block waits for execution, no batch for a verification job, few to be ordered,
+    /// and no bid was accepted in the last moments.
+    pub fn poll_settled(&self, context: &mut Context) -> bool {
         self.blocks.is_empty()
             && self.backlog() == 0
             && self.scheduler.batch_count() <= MAX_IDLE_BATCH_COUNT
+            && context.poll_deadline(Timer::DecryptionDraft, self.acceptance_time + SETTLING_TIME)
     }
 
-    /// Returns a function that builds the set of the bids accepted so far, and their totals, unless a
-    /// bid is not in the totals. The function sorts every lane, so it belongs in a job.
-    pub fn get_accepted_set(&self) -> Option<(impl FnOnce() -> ClosedSet + use<>, Arc<Totals>)> {
+    /// Returns the bids accepted so far, unless one is not in the totals.
+    pub fn get_accepted_bids(&self) -> Option<AcceptedBids> {
         let verifier =
             (self.verifier.as_ref()).filter(|_| self.has_verified_outcomes(ItemKind::Bid))?;
-        let (round, digests) = (verifier.round.clone(), self.ciphertexts.clone());
-        let (outcomes, bid_count) = (self.outcomes.list.clone(), self.outcomes.bids.count());
-        let build_set = move || build_closed_set(&round, &outcomes, bid_count, &digests);
-        Some((build_set, verifier.totals.clone()))
+        Some(AcceptedBids {
+            outcomes: self.outcomes.list.clone(),
+            bid_count: self.outcomes.bids.count(),
+            digests: self.ciphertexts.clone(),
+            totals: verifier.totals.clone(),
+        })
+    }
+
+    /// Returns the reader of the declarations, once the claims are complete and no batch is missing.
+    pub fn get_claim_reader(&self) -> Option<ReadClaims> {
+        let bids = (self.get_closed_bids()).filter(|_| self.is_complete(ItemKind::Claim))?;
+        let batches = self.outcomes.claims.get_batches();
+        Some(Box::new(move |source| bids.read_claims(&batches, source)))
     }
 
     /// Returns the receipt for the outcome at `index`, once a quorum has signed it.
@@ -323,9 +340,12 @@ impl Execution {
 
     /// Returns the closed set and its result, if both are known and no batch is being refetched.
     pub fn get_closed_bids(&self) -> Option<Arc<ClosedBids>> {
-        self.closed_bids
-            .clone()
-            .filter(|_| self.missing_batches.is_empty())
+        (self.closed_bids.clone()).filter(|_| !self.has_missing_batches())
+    }
+
+    /// Returns whether an executed batch is being refetched.
+    pub fn has_missing_batches(&self) -> bool {
+        !self.missing_batches.is_empty()
     }
 
     pub fn handle_output(
@@ -488,6 +508,9 @@ impl Execution {
         };
         if kind == ItemKind::Bid {
             totals.expect_bids(&outcomes);
+            if outcomes.iter().any(|outcome| outcome.refusal.is_none()) {
+                self.acceptance_time = context.now.monotonic;
+            }
         }
         let (block, _) = self.blocks.pop_front()?;
         if let (block_count @ 1.., batch_count) = self.prefetched {

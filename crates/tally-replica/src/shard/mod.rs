@@ -26,6 +26,7 @@ use crate::ingress::{Ingress, StartupQueue};
 use crate::job_output::ShardOutput;
 use crate::log::{Log, Position};
 use crate::seam::{CloseReport, FinalDeadline, Outage, RoundState, ShardStatus, Stage};
+use crate::summary::Summarizer;
 use crate::{AcceptedItems, Batch, BatchId, Message, StoredState, UptimeReport};
 
 pub(crate) struct Shard {
@@ -37,6 +38,7 @@ pub(crate) struct Shard {
     ingress: Ingress,
     startup_queue: StartupQueue,
     execution: Execution,
+    summarizer: Summarizer,
     /// Whether execution has not yet caught up with the log since this start.
     is_resuming: bool,
 }
@@ -73,6 +75,7 @@ impl Shard {
             ingress,
             startup_queue: StartupQueue::new(context.now.monotonic),
             execution,
+            summarizer: Summarizer::new(stored.archive_plan.as_ref()),
             is_resuming: true,
         }
     }
@@ -207,6 +210,11 @@ impl Shard {
             }
             ShardOutput::Execution(output) => {
                 self.execution.handle_output(context, mempool, output)
+            }
+            ShardOutput::Summary(output) => {
+                if let Err(id) = (self.summarizer).handle_output(context, &self.execution, output) {
+                    self.execution.refetch_batch(context, mempool, id);
+                }
             }
             ShardOutput::Screened(screened) => {
                 self.serve_clients(context, log, |ingress, environment| {

@@ -2,7 +2,6 @@
 
 mod certifier;
 mod documents;
-mod pending;
 mod status;
 
 use std::sync::Arc;
@@ -19,7 +18,6 @@ use tally_protocol::{
 use self::certifier::SummaryCertifier;
 use self::documents::Documents;
 pub(crate) use self::documents::VerifiedResult;
-use self::pending::PendingSummaries;
 use crate::context::Context;
 use crate::job_output::{LogOutput, Output, ShardReplicaOutput};
 use crate::log::Log;

@@ -3,12 +3,30 @@
 //!
 //! A summary is deterministic, so the honest replicas of a shard sign the same digest. It consists of
 //! parts, each of which can be fetched and checked alone.
+//!
+//! | Module | Side | Job |
+//! |---|---|---|
+//! | `bids`, `claims` | Both | The content of a summary, and the merge of all shards' |
+//! | `summarizer` | A shard | When to build each summary, and the shard's archive plan |
+//! | `merged` | The coordinator | Which summaries it has, and which are certified |
+//! | `source` | The coordinator | What decryption and the checkpoint read, with one shard or several |
+
+mod bids;
+mod claims;
+mod merged;
+mod source;
+mod summarizer;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rayon::prelude::*;
 use tally_protocol::encoding::hash;
 use tally_protocol::{Digest, ItemKind, RoundId, Statement};
+
+pub(crate) use self::claims::{ClaimPart, merge_declarations};
+pub(crate) use self::merged::ShardSummaries;
+pub(crate) use self::source::{AcceptedSet, ReadClaims, ShardSource};
+pub(crate) use self::summarizer::{Summarizer, SummaryOutput};
 
 /// One shard's accepted items of one kind, reduced to what decryption or the checkpoint needs.
 #[derive(Clone, Debug)]
