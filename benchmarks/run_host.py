@@ -5,13 +5,15 @@
     run_host.py generators --committee DIRECTORY --machine 1/3 --work-directory DIRECTORY \\
         --output DIRECTORY WORKLOAD -- REPLAY_OPTION...
 
-`node` starts from an empty disk, and runs until SIGTERM. `generators` runs until its replays end.
-Both write below --output, from where time_table.py reads. docs/testnet.md has the whole procedure.
+`node` starts from an empty disk, and runs until SIGTERM or --stop-after-s.
+`generators` runs until its replays end. Both write below --output, from where time_table.py reads.
+docs/testnet.md has the whole procedure.
 """
 
 import argparse
 import hashlib
 import json
+import math
 import os
 import re
 import shutil
@@ -95,7 +97,7 @@ class AdminClient:
     def __init__(self, address: str) -> None:
         self.address = address
         self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        self.close_time_s: float | None = None
+        self.close_time_s = math.inf
 
     def fetch_text(self, path: str) -> str:
         with self.opener.open(f"http://{self.address}/{path}", timeout=5) as response:
@@ -106,6 +108,13 @@ class AdminClient:
         if status.get("close_time"):
             self.close_time_s = status["close_time"] / 1e3
         return {name: status[name] for name in ("accepted_bid_count", "verification_backlog")}
+
+    def get_time_after_close(self) -> float:
+        return time.time() - self.close_time_s
+
+    def wait_until_after_close(self, time_s: float) -> None:
+        while self.get_time_after_close() < time_s:
+            time.sleep(0.02)
 
     def fetch_metrics(self) -> Sample:
         return {
@@ -164,12 +173,13 @@ def run_node(arguments: argparse.Namespace, work_directory: Path) -> int:
         start_recording(output_directory / "status.jsonl", SAMPLE_INTERVAL_S, admin.fetch_status)
         start_recording(output_directory / "metrics.jsonl", METRICS_INTERVAL_S, admin.fetch_metrics)
         for at_ms, action in sorted(arguments.fault):
-            while not admin.close_time_s or time.time() < admin.close_time_s + at_ms / 1e3:
-                time.sleep(0.02)
+            admin.wait_until_after_close(at_ms / 1e3)
             process.send_signal(FAULT_SIGNALS[action])
             with (output_directory / "faults").open("a") as faults:
-                print(f"{action} at {time.time() - admin.close_time_s:+.1f} s", file=faults)
-        return process.wait()
+                print(f"{action} at {admin.get_time_after_close():+.1f} s", file=faults)
+        while process.poll() is None and admin.get_time_after_close() < arguments.stop_after_s:
+            time.sleep(0.1)
+        return 0 if arguments.fault else process.returncode or 0
     finally:
         process.kill()
         process.wait()
@@ -224,7 +234,10 @@ def parse_arguments() -> argparse.Namespace:
     roles = parser.add_subparsers(required=True)
     node = roles.add_parser("node", parents=[common])
     node.set_defaults(run_role=run_node)
-    node.add_argument("--node", type=int, required=True, help="the node's number, from 1")
+    node.add_argument("--node", required=True, help="such as 3, or 3.2 for its second machine")
+    node.add_argument(
+        "--stop-after-s", type=float, default=math.inf, help="exit this long after the close"
+    )
     node.add_argument(
         "--fault",
         type=parse_fault,

@@ -74,6 +74,8 @@ class Machine:
 
     def __init__(self, directory: Path, close_time_s: float) -> None:
         self.name = directory.name
+        self.firm_name, _, machine_number = self.name.partition(".")
+        self.has_coordinator = not machine_number
         self.description = json.loads((directory / "machine.json").read_text())
         self.counters = Series(directory / "counters.jsonl", close_time_s)
         self.status = Series(directory / "status.jsonl", close_time_s)
@@ -198,19 +200,19 @@ def print_phases(nodes: list[Machine]) -> None:
     print(f"\nThe samples end at {min(node.counters.times[-1] for node in nodes):.1f} s.")
 
 
-def print_usage(nodes: list[Machine], windows: dict[str, tuple[float, float]]) -> None:
+def print_usage(nodes: list[Machine], title: str, windows: dict[str, tuple[float, float]]) -> None:
     rows: list[dict[str, object]] = []
     for name, window in windows.items():
         usages = [node.get_usage(window) for node in nodes]
         medians = {key: statistics.median(usage[key] for usage in usages) for key in usages[0]}
         rows.append({"Window": f"{name}, {window[0]:.1f} to {window[1]:.1f} s", **medians})
     cpu_count = nodes[0].description["cpu_count"]
-    print_table(f"Each cell is the median of the nodes, in vCPUs of {cpu_count}.", rows)
+    print_table(f"Each cell is the median of the {title}, in vCPUs of {cpu_count}.", rows)
 
 
 def print_metrics(nodes: list[Machine], windows: dict[str, tuple[float, float]]) -> None:
     for prefix, title in (("job_seconds.", "Elapsed s of jobs"), ("api_responses.", "Responses")):
-        print(f"\n{title} per second, as the mean of the nodes:\n")
+        print(f"\n{title} per second, as the mean of the machines:\n")
         for window_name, window in windows.items():
             rates: Counter[str] = Counter()
             for node in nodes:
@@ -221,6 +223,19 @@ def print_metrics(nodes: list[Machine], windows: dict[str, tuple[float, float]])
                 for name, rate in rates.most_common(5)
             ]
             print(f"- {window_name}: {', '.join(cells)}")
+
+
+def print_busiest_machines(machines: list[Machine], window: tuple[float, float]) -> None:
+    """A shard's receipts need a quorum of its machines, so the busiest third sets their latency."""
+    usages = {machine.name: machine.get_usage(window) for machine in machines}
+    names = sorted(usages, key=lambda name: usages[name]["Idle"])
+    columns = (*THREAD_GROUPS, "Outside the process", "Steal", "Idle", "Mbit/s in", "Requests/s")
+    rows: list[dict[str, object]] = [
+        {"Rank": index + 1, "Machine": names[index]}
+        | {column: usages[names[index]][column] for column in columns}
+        for index in sorted({0, len(names) // 10, len(names) // 3, len(names) - 1})
+    ]
+    print_table(f"Some of the {len(names)} machines in the burst, the least idle first.", rows)
 
 
 def print_last_nodes(nodes: list[Machine], start_s: float) -> None:
@@ -307,15 +322,25 @@ def main() -> int:
         return exit_code
     summary = json.loads((arguments.output / "summary.json").read_text())
     close_time_s = json.loads((arguments.output / "run.json").read_text())["close_time"] / 1e3
-    nodes = [Machine(directory, close_time_s) for directory in node_directories]
-    nodes = [node for node in nodes if not node.has_fault]
+    machines = [Machine(directory, close_time_s) for directory in node_directories]
+    faulty_firms = {machine.firm_name for machine in machines if machine.has_fault}
+    nodes = [machine for machine in machines if machine.has_coordinator]
+    # If every firm lost a machine, the coordinators that survived still have the phases.
+    nodes = [node for node in nodes if node.firm_name not in faulty_firms] or [
+        node for node in nodes if not node.has_fault
+    ]
+    machines = [machine for machine in machines if not machine.has_fault]
+    further_machines = [machine for machine in machines if not machine.has_coordinator]
     for node in nodes:
         node.record_status_times(summary["accepted_count"])
     windows = find_windows(nodes, arguments.burst_s)
     print_outcome(summary, arguments)
     print_phases(nodes)
-    print_usage(nodes, windows)
-    print_metrics(nodes, windows)
+    print_usage(nodes, "coordinators' machines" if further_machines else "nodes", windows)
+    if further_machines:
+        print_usage(further_machines, "further machines", windows)
+    print_metrics(machines, windows)
+    print_busiest_machines(machines, windows["Burst"])
     print_last_nodes(nodes, -arguments.burst_s)
     print_generators([Machine(path, close_time_s) for path in generator_directories], windows)
     return exit_code

@@ -167,3 +167,7 @@ until the losses were split by machine. The table of the generators' machines no
 
 All five had new builds, so the clients may also be more fragile on a starved machine. One run of 0.4.0 had 2.7 vCPUs of steal and lost nothing, and so did one of the
 new build with 3.5, at half the clients a machine. In the third row 9,321 bids still had no verdict 100 s after the close, so only 645 curves could be checked exactly.
+
+Those 9,321 were all of one of the three generators on the starved machine. It never finished downloading the result, and ended by its timeout 89 s after the close, so no node withheld a verdict.
+The other two had as many bids outstanding, and got 17,655 `late` verdicts in the 18 s after it had ended. Until then that machine received about 1 MB/s for 2 vCPUs of system time, and its pages opened 11 to 14
+connections each, against 2.7 in a valid run. So the clients' reconnections probably kept its tunnel saturated until a third of them stopped. That was not traced.
