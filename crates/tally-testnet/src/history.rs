@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use tally_client::Verdict;
 use tally_history::{
@@ -12,7 +12,7 @@ use tally_history::{
 };
 use tally_node::NodeConfig;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, Reason, RoundId, Timestamp};
+use tally_protocol::{Committee, Manifest, Reason, RoundId, Timestamp};
 
 use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, get_process_name, read_committee};
@@ -91,6 +91,15 @@ pub(crate) fn set_timelines(
 ) {
     let convert = |applied| convert_timeline(applied, close_time);
     history.timeline = timelines.first().map(convert).unwrap_or_default();
+    if timelines.len() > 1 {
+        let shard_count = Manifest::MAX_SHARDS.into();
+        history.shard_timelines = timelines
+            .iter()
+            .cycle()
+            .take(shard_count)
+            .map(convert)
+            .collect();
+    }
 }
 
 /// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now.
@@ -106,6 +115,7 @@ pub(crate) fn create_history(
         round.id(),
         round.certified().manifest.clone(),
     );
+    history.set_round(round);
     set_timelines(&mut history, &run.record.timelines, run.record.close_time);
     for (index, (outcome, evidence)) in run.outcomes.iter().zip(evidence).enumerate() {
         let Some(outcome) = outcome else { continue };
@@ -123,7 +133,7 @@ pub(crate) fn create_history(
             .filter(|_| run.record.crowd.is_none())
         {
             let states = history
-                .timeline
+                .get_timeline(history.get_carrier_log(send.carrier))
                 .get_states(upload.node, &(send.sent_at_ms..=0));
             let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
             upload.latest_arrival_ms =
@@ -203,6 +213,12 @@ fn create_timelines(
             "the fault at {} ms names a phase or the leader; expected times after the close and node numbers",
             fault.at_ms
         );
+        let is_absent = |name: &&NodeName| matches!(name, NodeName::Process(_, index) if usize::from(*index) >= process_count);
+        if let Some(name) = names.iter().find(is_absent) {
+            bail!(
+                "the faults name process {name}, but there are only {process_count} inventories a node"
+            );
+        }
         for (index, timeline) in timelines.iter_mut().enumerate() {
             let result =
                 timeline.add_action(fault.at_ms as f64, &fault.action.select_process(index));
@@ -240,10 +256,6 @@ pub fn check_outputs(inputs: &CheckInputs) -> Result<Report> {
     others
         .iter()
         .try_for_each(|directory| history.merge(read_history(directory)?))?;
-    if let Some(faults) = &inputs.faults {
-        let timelines = create_timelines(faults, committee.node_count(), 1)?;
-        set_timelines(&mut history, &timelines, Timestamp(0));
-    }
 
     let find_paths = |name| {
         inputs
@@ -266,6 +278,12 @@ pub fn check_outputs(inputs: &CheckInputs) -> Result<Report> {
         .iter()
         .map(|path| Inventory::read(path))
         .collect::<Result<Vec<_>>>()?;
+    if let Some(faults) = &inputs.faults {
+        let node_count = committee.node_count();
+        let process_count = inventories.len().div_ceil(node_count);
+        let timelines = create_timelines(faults, node_count, process_count)?;
+        set_timelines(&mut history, &timelines, Timestamp(0));
+    }
     let archive = find_paths(ARCHIVE_FILE_NAME)
         .next()
         .map(|path| Archive::read(&path, &committee));
