@@ -49,6 +49,19 @@ fn ensure_match(is_match: bool, part_name: &'static str) -> Result<(), PlanError
 }
 
 impl ArchivePlan {
+    /// Returns the first plan of the shard at `index`, which is also the final one of a cancelled round.
+    pub fn create_for_shard(round: &VerifiedRound, index: ShardIndex) -> Self {
+        Self {
+            round: Some(round.certified().clone()),
+            shard: Some(ShardPlan {
+                index,
+                part_digests: Vec::new(),
+                certificate: None,
+            }),
+            ..Self::default()
+        }
+    }
+
     /// Returns the plan of the whole archive: this plan of a coordinator, with the batches of `shards`, which
     /// are in order. It is not stored, and reading it takes a source with the batches of every log.
     #[must_use]

@@ -84,10 +84,7 @@ impl ShardReplica {
         // This round's key must sign no refusal for an earlier round.
         stored.checkpoints.clear();
         if (stored.archive_plan.as_ref()).is_none_or(|plan| plan.round.is_none()) {
-            let plan = ArchivePlan {
-                round: Some(round.certified().clone()),
-                ..ArchivePlan::default()
-            };
+            let plan = ArchivePlan::create_for_shard(&round, index);
             context.write(Write::ArchivePlan(Arc::new(plan).into()));
         }
         let result = (stored.archive_plan.as_ref()).and_then(|plan| plan.result.clone());

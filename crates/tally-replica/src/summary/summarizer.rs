@@ -34,7 +34,7 @@ pub(crate) struct Summarizer {
     is_running: bool,
     /// A lane whose total failed its check. The replica then signs no summary until it is restarted.
     pub mismatched_lane: Option<LaneIndex>,
-    /// The latest plan, from the result or a cancellation on.
+    /// The latest plan, from the result on.
     pub plan: Option<Arc<ArchivePlan>>,
     plan_ticket: WriteTicket,
     end_time: Option<Duration>,
@@ -42,7 +42,7 @@ pub(crate) struct Summarizer {
 
 impl Summarizer {
     pub fn new(stored_plan: Option<&ArchivePlan>) -> Self {
-        let plan = stored_plan.filter(|plan| plan.shard.is_some());
+        let plan = stored_plan.filter(|plan| plan.result.is_some());
         Self {
             plan: plan.cloned().map(Arc::new),
             ..Self::default()
@@ -84,7 +84,7 @@ impl Summarizer {
             let plan = ArchivePlan {
                 bids: execution.outcomes.bids.get_batches(),
                 result: Some(bids.result.clone()),
-                ..create_plan(round, shard)
+                ..ArchivePlan::create_for_shard(round, shard)
             };
             self.store_plan(context, plan.into());
         }
@@ -218,27 +218,14 @@ impl Summarizer {
         if checkpoint.round > context.round {
             return true;
         } else if checkpoint.conclusion.get_cancellation().is_some() {
-            if let Some(round) = round
-                && !(self.plan.as_ref()).is_some_and(|plan| plan.is_final(checkpoint))
-            {
-                self.store_plan(context, create_plan(round, shard).into());
+            // A late void can follow the result.
+            if let Some(round) = round.filter(|_| self.plan.is_some()) {
+                self.store_plan(context, ArchivePlan::create_for_shard(round, shard).into());
             }
             return true;
         }
         let end_time = *(self.end_time).get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
         let is_certified = (self.get_shard_plan()).is_some_and(|plan| plan.certificate.is_some());
         is_done && is_certified || context.poll_deadline(Timer::Linger, end_time)
-    }
-}
-
-fn create_plan(round: &VerifiedRound, index: ShardIndex) -> ArchivePlan {
-    ArchivePlan {
-        round: Some(round.certified().clone()),
-        shard: Some(ShardPlan {
-            index,
-            part_digests: Vec::new(),
-            certificate: None,
-        }),
-        ..ArchivePlan::default()
     }
 }
