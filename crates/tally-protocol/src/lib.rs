@@ -17,6 +17,7 @@ pub mod encoding;
 mod ending;
 mod enrolment;
 mod events;
+mod excerpt;
 mod hash_many;
 mod ids;
 pub mod key_backup;
@@ -62,6 +63,7 @@ pub use delegation::Delegation;
 pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use events::RoundEvents;
+pub use excerpt::{ExcerptSource, ResultExcerpt};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
 pub use lane_set::{ClosedSetBuilder, LaneBids, LaneSet, ShardSet};
 pub use manifest::{

@@ -5,6 +5,7 @@ mod blinding;
 mod certificates;
 mod committee;
 mod decoders;
+mod excerpts;
 mod fixture;
 mod manifest;
 mod merkle;
