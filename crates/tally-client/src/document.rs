@@ -24,7 +24,7 @@ pub(crate) enum DocumentHost {
 /// Something that nodes serve about a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Document {
-    round: RoundId,
+    pub(crate) round: RoundId,
     path: String,
     /// The caller's query parameters, with a leading `&` if there are any.
     query: String,

@@ -3,12 +3,13 @@
 //! A carrier talks to the machines of its own shard, also for the status and the documents that every
 //! machine serves, so it keeps as few connections as in a round with one shard.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{
-    Committee, Machine, NodeId, NodeSet, Placements, PublicKey, ShardIndex, VerifiedRound,
+    Committee, Machine, NodeId, NodeSet, Placements, PublicKey, RoundId, ShardIndex, VerifiedRound,
 };
 
 use crate::document::DocumentHost;
@@ -55,6 +56,9 @@ pub struct Router {
     committee: Committee,
     placements: Arc<Placements>,
     home_shard: Option<ShardIndex>,
+    /// For each round with several shards, the firms whose coordinator runs them all, because it has
+    /// delegated no keys.
+    undelegated_nodes: BTreeMap<RoundId, NodeSet>,
     /// When the last download of the placements started.
     refreshed_at: Option<Duration>,
     /// The firms of which a further machine has failed since then.
@@ -68,6 +72,7 @@ impl Router {
             committee: committee.clone(),
             placements: Arc::default(),
             home_shard: None,
+            undelegated_nodes: BTreeMap::new(),
             refreshed_at: None,
             failed_nodes: NodeSet::default(),
         }
@@ -86,6 +91,32 @@ impl Router {
     /// Sets [`Self::home_shard`] to a result of [`find_shard`].
     pub fn set_home_shard(&mut self, shard: Option<ShardIndex>, health: &NodeHealth) {
         self.update_home_machines(health, |router| router.home_shard = shard);
+    }
+
+    /// Records which firms cannot follow their placements in `round`.
+    pub fn add_round(&mut self, round: &VerifiedRound) {
+        let find_own_node = |node| {
+            let identity = &round.committee().get_member(node)?.public_key;
+            self.committee.find_node(identity)
+        };
+        let nodes = round.committee().nodes().iter();
+        let undelegated = nodes.filter(|node| !round.has_delegated_keys(*node));
+        if round.shard_count().get() > 1 {
+            (self.undelegated_nodes.entry(round.id()))
+                .or_insert_with(|| undelegated.filter_map(find_own_node).collect());
+        }
+    }
+
+    /// Returns whether `request` concerns a round in which its firm has only the coordinator.
+    fn is_undelegated(&self, request: &Request) -> bool {
+        let round = match &request.call {
+            Call::Submit { submission, .. } => Some(submission.header().round),
+            Call::Outcomes { round, .. } => Some(*round),
+            Call::Document(document) => Some(document.round),
+            _ => self.undelegated_nodes.keys().next_back().copied(),
+        };
+        (round.and_then(|round| self.undelegated_nodes.get(&round)))
+            .is_some_and(|nodes| nodes.contains(request.node))
     }
 
     /// Adds the newer placements in `bytes`, which may be from anyone, and returns whether there were any.
@@ -137,7 +168,8 @@ impl Router {
                 path = format!("{path}{separator}shard={shard}");
             }),
         };
-        let machine = self.find_machine(request.node, shard);
+        let machine =
+            (self.find_machine(request.node, shard)).filter(|_| !self.is_undelegated(request));
         Route {
             machine: machine.map(|(index, machine)| (index, machine.clone())),
             path,

@@ -25,6 +25,7 @@ impl Network {
     ) -> Option<Download> {
         let shard = find_shard(&round.verified, &identity.0.public_key());
         let mut router = self.router.borrow_mut();
+        router.add_round(&round.verified);
         router.set_home_shard(shard, &self.health);
         let document = shard.map(|_| router.start_refresh(convert_time(now_ms)))?;
         Some(Download::from_document(document, now_ms))

@@ -324,6 +324,7 @@ impl Client {
         if let Some((round, first)) = options.round.as_ref().zip(submissions.first())
             && find_shard(round, &first.header().carrier).is_some()
         {
+            self.lock_router().add_round(round);
             self.load_placements().await;
         }
         let offset_ms = get_clock_offset_ms(get_wall_time(), self.now());

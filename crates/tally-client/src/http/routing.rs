@@ -108,10 +108,12 @@ impl Client {
     }
 
     /// Makes this client talk to the machines that run the shard of the carrier with `key`, so that
-    /// its connections are the ones that an upload needs. It does nothing to a pooled client.
+    /// its connections are the ones that an upload needs. A pooled client has no home shard.
     pub fn select_home_shard(&self, round: &VerifiedRound, key: &PublicKey) {
+        let mut router = self.lock_router();
+        router.add_round(round);
         if self.0.shard_health.is_empty() {
-            (self.lock_router()).set_home_shard(find_shard(round, key), &self.0.health);
+            router.set_home_shard(find_shard(round, key), &self.0.health);
         }
     }
 

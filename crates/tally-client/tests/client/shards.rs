@@ -28,15 +28,49 @@ struct Firms {
     requests: Mutex<Vec<(NodeId, usize, Uri)>>,
 }
 
-fn create_sharded_round(committee: &Committee) -> VerifiedRound {
+fn get_shard_key(node: NodeId, shard: u8) -> SigningKey {
+    get_node_key(NodeId(110 + 10 * shard + node.0))
+}
+
+/// Returns the answers that accept `ids`, certified by the keys that `signers` lists.
+fn accept_in_shard(signers: &Committee, ids: &[ItemId]) -> Answers {
+    let mut receipts = create_receipts(
+        signers,
+        ROUND,
+        &Vec::from_iter(ids.iter().map(|id| (*id, None))),
+    );
+    let statement = receipts[0].certificate.statement.clone();
+    let digest = statement.get_digest(signers);
+    let signatures = signers.nodes().iter().flat_map(|node| {
+        [
+            get_node_key(node),
+            get_shard_key(node, 0),
+            get_shard_key(node, 1),
+        ]
+        .map(|key| (node, key.sign(&digest)))
+    });
+    let certificate = Certificate::assemble(signers, statement, signatures);
+    let certificate = Arc::new(certificate.expect("every node has signed"));
+    for receipt in &mut receipts {
+        receipt.certificate = certificate.clone();
+    }
+    convert_receipts(receipts)
+}
+
+/// Returns a round with two shards. Each firm but `absent_node` has a key for both.
+fn create_sharded_round(committee: &Committee, absent_node: Option<NodeId>) -> VerifiedRound {
     let CertifiedRound { manifest, keys } = create_round(committee, ROUND).certified().clone();
     let manifest = Manifest {
         shard_count: NonZeroU8::new(2).expect("it is not 0"),
         ..Manifest::clone(&manifest)
     };
+    let list_keys = |node| match Some(node) == absent_node {
+        true => Vec::new(),
+        false => Vec::from_iter((0..2).map(|shard| get_shard_key(node, shard).public_key())),
+    };
     let keys = RoundKeys {
         manifest: manifest.get_digest(),
-        shard_keys: vec![Vec::new(); committee.node_count()],
+        shard_keys: committee.nodes().iter().map(list_keys).collect(),
         ..keys.statement
     };
     let certified = CertifiedRound {
@@ -80,7 +114,7 @@ async fn serve_request(
         (Placements::API_PATH, _) => firms.placements.encode().into_response(),
         ("/v1/submissions", 1) => {
             let submission = Submission::parse(body).expect("the client sends a submission");
-            let answers = accept_items(&firms.signers, &submission.header().item_ids);
+            let answers = accept_in_shard(&firms.signers, &submission.header().item_ids);
             Json(AnswersResponse::from(&answers)).into_response()
         }
         (_, 1) => std::future::pending().await,
@@ -100,7 +134,7 @@ async fn start_firms(select_signers: fn(&VerifiedRound) -> &Committee) -> Arc<Fi
         listeners.push(listener);
     }
     let committee = create_committee(3, urls[..4].to_vec());
-    let round = Arc::new(create_sharded_round(&committee));
+    let round = Arc::new(create_sharded_round(&committee, None));
     let firms = Arc::new(Firms {
         signers: select_signers(&round).clone(),
         placements: create_placements(&committee, &urls[4..]),
@@ -214,4 +248,28 @@ fn client_returns_to_the_coordinators_if_its_placements_name_only_dead_machines(
     let status = Response::Status(Box::new(create_status(&committee, request.node)));
     let refresh = router.handle_response(Duration::ZERO, (&request, &route), &status);
     assert!(refresh.unwrap().route.path.starts_with("/v1/placements"));
+}
+
+#[test]
+fn firm_without_delegated_keys_gets_uploads_at_its_coordinator() {
+    let committee = create_committee(3, vec![String::new(); 4]);
+    let (health, mut router) = (NodeHealth::new(&committee, 1), Router::new(&committee));
+    let placements = create_placements(&committee, &vec!["http://machine".to_owned(); 4]);
+    router.add_placements(&placements.encode(), &health);
+    router.add_round(&create_sharded_round(&committee, Some(NodeId(2))));
+    let has_machine = |node| {
+        let call = Call::Submit {
+            preceding: Vec::new(),
+            submission: create_submission(&committee, 1),
+            wait: Duration::ZERO,
+        };
+        let request = Request {
+            node: NodeId(node),
+            call,
+            sent_at: Duration::ZERO,
+        };
+        let route = router.get_route(&request, Some(ShardIndex(0)));
+        route.machine.is_some()
+    };
+    assert_eq!([1, 2, 3, 4].map(has_machine), [true, false, true, true]);
 }
