@@ -1,4 +1,4 @@
-//! A node's two directories, with the difference between written and durable.
+//! A host's two directories, with the difference between written and durable.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, Checkpoint, RoundId};
+use tally_protocol::{Certificate, CertifiedRound, Checkpoint, RoundId};
 use tally_replica::{
     ArchivePlan, Batch, BatchId, BatchSource, CacheKey, Commit, Directory, StoredState, Write,
 };
@@ -21,6 +21,7 @@ pub(crate) const DIRECTORIES: [Directory; 2] = [Directory::Data, Directory::Key]
 #[derive(Clone)]
 enum Change {
     Write(RoundId, Write),
+    ShardKey(RoundId),
     EndRound(Box<Certificate<Checkpoint>>),
 }
 
@@ -39,6 +40,7 @@ pub(crate) struct RoundFiles {
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,
     pub(crate) secrets: Option<Zeroizing<Vec<u8>>>,
+    pub(crate) has_shard_key: bool,
 }
 
 impl RoundFiles {
@@ -108,7 +110,7 @@ struct DirectoryLog {
     synced_count: u64,
 }
 
-/// The storage of one node.
+/// The storage of one host.
 #[derive(Default)]
 pub(crate) struct Disk {
     logs: [DirectoryLog; 2],
@@ -139,6 +141,20 @@ impl Disk {
             votes: files.iterate_vote_records().cloned().collect(),
             secrets: files.secrets.clone(),
         }
+    }
+
+    /// Stores the key with which a shard's host signs in `round`.
+    pub(crate) fn store_shard_key(&mut self, round: RoundId) {
+        self.record_change(Directory::Key, Change::ShardKey(round));
+    }
+
+    /// Returns the first round that a shard's host has with its key, and has not ended.
+    pub(crate) fn find_unfinished_round(&self) -> Option<CertifiedRound> {
+        let last_ended = self.checkpoints.last().map(|last| last.statement.round);
+        let rounds = self.rounds.iter();
+        rounds
+            .filter(|(round, files)| Some(**round) > last_ended && files.has_shard_key)
+            .find_map(|(_, files)| files.read_archive_plan()?.round)
     }
 
     /// The files of the round that was opened last.
@@ -298,6 +314,7 @@ impl Disk {
     fn apply_change(&mut self, change: Change) {
         match change {
             Change::Write(round, write) => self.rounds.entry(round).or_default().apply_write(write),
+            Change::ShardKey(round) => self.rounds.entry(round).or_default().has_shard_key = true,
             Change::EndRound(certificate) => {
                 let round = certificate.statement.round;
                 if self

@@ -1,12 +1,16 @@
 //! Answers the requests about ended rounds from the disk, as the API of `tally-node` does.
 
+use tally_history::LogId;
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Answers, NodeId, RoundId};
-use tally_replica::{BatchSource, EndedItems, Event, ReceivedItems, Request, StoredOutcomes};
+use tally_protocol::{Answers, NodeId, RoundId, SigningKey};
+use tally_replica::{
+    BatchSource, Driver, EndedItems, Event, ReceivedItems, Request, StoredOutcomes,
+    refuse_cancelled_items,
+};
 
 use crate::Violation;
 use crate::disk::RoundFiles;
-use crate::fixture::get_node_key;
+use crate::fixture::derive_host_key;
 use crate::simulation::Simulation;
 use crate::topology::HostId;
 
@@ -18,16 +22,18 @@ fn get_round(request: &Request) -> RoundId {
 }
 
 impl Simulation<'_> {
-    /// Takes the requests about rounds that ended with a result out of the inbox of `id`.
+    /// Takes the requests that are not for the replica of `id` out of its inbox. A coordinator's replica
+    /// answers all but those about rounds that ended with a result, and a shard's only those about its own round.
     pub(crate) fn answer_ended_requests(&mut self, id: HostId) -> Result<(), Violation> {
         let host = &mut self.hosts[id];
-        let Some(current_round) = host.replica.as_ref().map(|replica| replica.round()) else {
-            return Ok(());
+        let current_round = host.replica.as_ref().map(Driver::round);
+        let is_for_host = |round| match id.log {
+            LogId::Control => {
+                Some(round) < current_round && self.checker.get_round(round).result.is_some()
+            }
+            LogId::Shard(_) => Some(round) != current_round,
         };
-        let has_ended = |event: &mut Event| {
-            matches!(event, Event::Request { request, .. } if get_round(request) < current_round
-                && self.checker.get_round(get_round(request)).result.is_some())
-        };
+        let has_ended = |event: &mut Event| matches!(event, Event::Request { request, .. } if is_for_host(get_round(request)));
         for event in Vec::from_iter(host.inbox.extract_if(.., has_ended)) {
             if let Event::Request {
                 id: request_id,
@@ -35,7 +41,7 @@ impl Simulation<'_> {
                 ..
             } = event
             {
-                let response = self.read_answers(id, &request).ok_or_else(|| {
+                let response = self.get_ended_answers(id, &request).ok_or_else(|| {
                     ApiError::new(ErrorCode::NotAvailable, "the outcomes are not restored yet")
                 });
                 self.respond_to_client(id, request_id, response)?;
@@ -44,8 +50,32 @@ impl Simulation<'_> {
         Ok(())
     }
 
+    fn get_ended_answers(&self, id: HostId, request: &Request) -> Option<Answers> {
+        let (round_id, kind, item_ids) = request.get_subject();
+        let record = self.checker.get_round(round_id);
+        let key = derive_host_key(record.round.as_ref()?, id);
+        if id.log == LogId::Control {
+            return self.read_answers(id, Some(&key), request);
+        }
+        let files = self.hosts[id].disk.get_files(round_id);
+        let key = Some(&key).filter(|_| files.is_some_and(|files| files.has_shard_key));
+        let committee = self.checker.get_committee(round_id, id.log);
+        match self.find_slot_checkpoint(id)?.statement.round >= round_id {
+            false => None,
+            true if record.model.is_cancelled => Some(refuse_cancelled_items(
+                committee, key, round_id, kind, item_ids,
+            )),
+            true => self.read_answers(id, key, request),
+        }
+    }
+
     /// In place of a backfill, a node without the outcomes reads those of a peer that it reaches.
-    fn read_answers(&self, id: HostId, request: &Request) -> Option<Answers> {
+    fn read_answers(
+        &self,
+        id: HostId,
+        key: Option<&SigningKey>,
+        request: &Request,
+    ) -> Option<Answers> {
         let record = self.checker.get_round(get_round(request));
         let (round, checkpoint) = (record.round.as_ref()?, record.checkpoint.as_ref()?);
         let load = |holder: NodeId| {
@@ -84,8 +114,8 @@ impl Simulation<'_> {
         let own_files = self.hosts[id].disk.get_files(round.id());
         let ended = EndedItems {
             round,
-            committee: round.committee(),
-            key: Some(get_node_key(id.node)),
+            committee: self.checker.get_committee(round.id(), id.log),
+            key,
             outcomes: &outcomes,
             source,
             received: &own_files.map(load_received).unwrap_or_default(),

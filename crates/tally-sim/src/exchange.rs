@@ -8,6 +8,7 @@ use tally_protocol::{
     AwardRule, LaneIndex, Manifest, Motion, NodeId, Proposal, SignedProposal, Timestamp,
     derive_award_secret,
 };
+use tally_replica::Driver;
 
 use crate::Milestone;
 use crate::fixture::{
@@ -64,7 +65,7 @@ impl Simulation<'_> {
         }
         let id = HostId::coordinator(node);
         if !self.is_paused(id)
-            && let Some(replica) = &mut self.hosts[id].replica
+            && let Some(Driver::Control(replica)) = &mut self.hosts[id].replica
         {
             for proposal in &self.exchange.proposals {
                 // A node refuses a proposal that no longer applies. Others are posted again.
@@ -186,7 +187,7 @@ impl Simulation<'_> {
             .iter()
             .filter(|host| !host.is_malicious);
         let statuses = honest_hosts
-            .flat_map(|host| &host.replica)
+            .filter_map(|host| host.replica.as_ref()?.as_control())
             .map(|replica| replica.get_status());
         let shareless = statuses.filter(|status| {
             status.has_alarm(AlarmKind::KeyShareShortage) && !status.has_key_share

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use tally_history::LogId;
 use tally_protocol::{NodeSet, RoundId};
-use tally_replica::{Directory, Replica};
+use tally_replica::{Directory, Driver};
 
 use crate::fixture::{add_offset, to_milliseconds};
 use crate::host::HostTask;
@@ -30,7 +30,7 @@ pub(crate) struct FaultSchedule {
 impl FaultSchedule {
     /// Ends the key loss of an honest node two blocks after its recovery, as the threat model does.
     /// Until then it may lack the lock on a block that it has precommitted.
-    pub(crate) fn update_key_loss(&mut self, id: HostId, replica: &Replica) {
+    pub(crate) fn update_key_loss(&mut self, id: HostId, replica: &Driver) {
         let Some(recovery) = self.key_losses.get_mut(&id) else {
             return;
         };
@@ -137,6 +137,7 @@ impl Simulation<'_> {
         tracing::info!(now = ?self.now(), ?scheduled.fault, scheduled.machine, "fault starts");
         self.report.fault_count += 1;
         self.faults.active.insert(index);
+        self.disconnect_seams();
 
         self.report_active_faults();
         if let FaultEnd::After(duration_ms) = scheduled.end {
@@ -145,7 +146,8 @@ impl Simulation<'_> {
         }
     }
 
-    /// A slow sync counts until it ends, which can be after its fault.
+    /// A slow sync counts until it ends, which can be after its fault. A shard's host that lacks the open
+    /// round counts as down.
     pub(crate) fn report_active_faults(&mut self) {
         for log in self.scenario.list_logs() {
             let hosts = self
@@ -153,9 +155,14 @@ impl Simulation<'_> {
                 .as_slice()
                 .iter()
                 .filter(|host| host.id.log == log);
+            let round = self.checker.find_open_round(log);
+            let absent_hosts = hosts
+                .clone()
+                .filter(|host| host.replica.is_none() && round.is_some());
+            let absence = Fault::crash(absent_hosts.map(|host| host.id.node).collect());
             let slow_syncs = hosts.flat_map(|host| &host.slow_syncs).flatten();
             let active = self.faults.iterate_for_log(self.scenario, log);
-            let faults: Vec<_> = active.chain(slow_syncs).collect();
+            let faults: Vec<_> = active.chain(slow_syncs).chain([&absence]).collect();
             self.checker
                 .observe_faults(log, to_milliseconds(self.queue.now()), &faults);
         }
@@ -277,6 +284,7 @@ impl Simulation<'_> {
         let foreign_cache = self.hosts.as_slice()[other_index]
             .disk
             .choose_cache(&mut self.random);
+        self.reset_seams(id);
         let host = &mut self.hosts[id];
         host.stop_replica();
         host.disk.lose_power(&mut self.random);

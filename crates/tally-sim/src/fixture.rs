@@ -3,12 +3,14 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
+use tally_history::LogId;
 use tally_protocol::encoding::hash;
 use tally_protocol::{
     Carrier, Committee, CommitteeFile, Lane, Manifest, Member, NodeId, Price, RoundId, SigningKey,
-    Timestamp,
+    Timestamp, VerifiedRound,
 };
 
+use crate::topology::HostId;
 use crate::{RoundPlan, Scenario};
 
 /// The wall time at which every run starts.
@@ -30,6 +32,14 @@ pub(crate) fn get_exchange_key() -> &'static SigningKey {
 
 pub(crate) fn get_node_key(node: NodeId) -> &'static SigningKey {
     &KEYS[usize::from(node.0)]
+}
+
+/// Returns the key with which `id` signs in `round`.
+pub(crate) fn derive_host_key(round: &VerifiedRound, id: HostId) -> SigningKey {
+    match id.log {
+        LogId::Control => get_node_key(id.node).clone(),
+        LogId::Shard(shard) => round.derive_shard_key(get_node_key(id.node), shard),
+    }
 }
 
 pub(crate) fn get_carrier_key(carrier_index: u32) -> &'static SigningKey {
@@ -111,6 +121,7 @@ pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Times
         step_count: plan.step_count,
         steps_per_element: 3,
         lanes: lanes.collect(),
+        shard_count: plan.shard_count,
         carriers: carriers.collect(),
         ..Manifest::default()
     }

@@ -5,19 +5,20 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tally_crypto::Backend;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_history::LogId;
+use tally_protocol::{NodeId, NodeSet, RoundId, SigningKey};
 use tally_replica::{
-    Action, BatchSource, Config, Directory, Envelope, Event, Job, Limits, Message, Now, Policy,
-    Replica, SearchLimits, get_current_round,
+    Action, BatchSource, Config, Directory, Driver, Envelope, Event, Job, Limits, Message, Now,
+    Policy, Replica, SearchLimits, ShardReplica, get_current_round,
 };
 
 use crate::checker::{ObservedNode, require};
 use crate::disk::{DIRECTORIES, Disk};
-use crate::fixture::{MIN_BIDS, get_node_key, to_wall_time};
+use crate::fixture::{MIN_BIDS, derive_host_key, get_node_key, to_wall_time};
 use crate::malicious::Behaviour;
 use crate::simulation::{Simulation, Task};
 use crate::topology::HostId;
-use crate::{Damage, Fault, Promise, Random, Scenario, SyncSide, Violation};
+use crate::{Damage, Fault, MaliciousBehaviour, Promise, Random, Scenario, SyncSide, Violation};
 
 /// The longest time from an event to the poll that handles it and those queued after it.
 const MAX_POLL_DELAY: Duration = Duration::from_millis(2);
@@ -56,8 +57,8 @@ pub(crate) struct Host {
     /// The end of each peer's [`Action::PauseBulkReads`]. Its messages still cross the link, since a
     /// whole round here is about as large as a real socket's window.
     pause_ends: BTreeMap<NodeId, Duration>,
-    /// `None` while the node is down.
-    pub(crate) replica: Option<Replica>,
+    /// `None` while the machine is down, or a shard's host has no round.
+    pub(crate) replica: Option<Driver>,
     pub(crate) behaviour: Option<Box<dyn Behaviour>>,
     /// The number of replicas that have stopped.
     pub(crate) generation: u64,
@@ -74,7 +75,7 @@ pub(crate) struct Host {
 
 impl Host {
     pub(crate) fn new(scenario: &Scenario, id: HostId) -> Self {
-        let is_malicious = !scenario.get_honest_nodes().contains(id.node);
+        let is_malicious = scenario.find_behaviour(id).is_some();
         Self::create_stopped(id, is_malicious, scenario.get_clock_offset_ms(id.node))
     }
 
@@ -99,9 +100,10 @@ impl Host {
     }
 
     pub(crate) fn has_ended(&self, round_count: usize) -> bool {
-        self.replica
-            .as_ref()
-            .is_some_and(|replica| crate::fixture::get_round_index(replica.round()) >= round_count)
+        match &self.replica {
+            Some(replica) => crate::fixture::get_round_index(replica.round()) >= round_count,
+            None => self.is_running,
+        }
     }
 
     /// Discards the replica, its outstanding work and the monotonic clock.
@@ -136,8 +138,8 @@ fn create_tight_limits() -> Limits {
 /// simulate, so it is scaled to the rounds: 16 times the cost of a bid of each carrier on each lane.
 fn get_origin_quota(scenario: &Scenario) -> u64 {
     const MIN_QUOTA: u64 = 512 << 10;
-    let is_mutating = |(_, behaviour): &(NodeId, crate::MaliciousBehaviour)| {
-        *behaviour == crate::MaliciousBehaviour::MutatedMessages
+    let is_mutating = |(_, behaviour): &(NodeId, MaliciousBehaviour)| {
+        *behaviour == MaliciousBehaviour::MutatedMessages
     };
     if !scenario.signs_mutated_batches || !scenario.malicious.iter().any(is_mutating) {
         return Limits::default().max_origin_bytes;
@@ -150,9 +152,7 @@ fn get_origin_quota(scenario: &Scenario) -> u64 {
 }
 
 impl Simulation<'_> {
-    /// Starts a host whose machine has booted, or whose round has ended.
-    pub(crate) fn start_host(&mut self, id: HostId) {
-        self.hosts[id].is_running = true;
+    fn create_config(&self, id: HostId, identity: SigningKey) -> Config {
         let limits = Limits {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
             carrier_logged_refusals: self.scenario.carrier_logged_refusals,
@@ -186,9 +186,9 @@ impl Simulation<'_> {
                 Limits::default()
             }
         };
-        let config = Config {
+        Config {
             committee: self.committee.clone(),
-            identity: get_node_key(id.node).clone(),
+            identity,
             policy: Policy {
                 min_bids: MIN_BIDS,
                 allow_extension: !self.scenario.extension_declining_nodes.contains(id.node),
@@ -201,22 +201,53 @@ impl Simulation<'_> {
             } else {
                 Backend::detect()
             },
-        };
-        let (time, random) = (self.now(), Box::new(Random::from_rng(&mut self.random)));
-        let host = &mut self.hosts[id];
-        let stored = host
-            .disk
-            .open_round(get_current_round(&self.committee, &host.disk.checkpoints));
+        }
+    }
+
+    /// Starts a host whose machine has booted, or whose round has ended. That of a shard looks for a round in each poll.
+    pub(crate) fn start_host(&mut self, id: HostId) {
+        let (time, host) = (self.now(), &mut self.hosts[id]);
+        host.is_running = true;
         host.boot_time.get_or_insert(time);
-        let _span = tracing::error_span!("node", node = %id, now = ?time).entered();
-        host.replica = Some(Replica::new(config, stored, random, host.read_clocks(time)));
-        let entry = self
-            .scenario
-            .malicious
-            .iter()
-            .find(|(malicious_node, _)| *malicious_node == id.node);
-        host.behaviour = entry.map(|(_, behaviour)| behaviour.create_instance());
+        let stored =
+            (host.disk).open_round(get_current_round(&self.committee, &host.disk.checkpoints));
+        if id.log == LogId::Control {
+            let config = self.create_config(id, get_node_key(id.node).clone());
+            self.start_replica(id, |random, now| {
+                Replica::new(config, stored, random, now).into()
+            });
+        }
         self.schedule_poll(id, time);
+    }
+
+    fn start_replica(
+        &mut self,
+        id: HostId,
+        create_driver: impl FnOnce(Box<Random>, Now) -> Driver,
+    ) {
+        let (time, random) = (self.now(), Box::new(Random::from_rng(&mut self.random)));
+        let _span = tracing::error_span!("node", node = %id, now = ?time).entered();
+        let host = &mut self.hosts[id];
+        host.replica = Some(create_driver(random, host.read_clocks(time)));
+        host.behaviour = self
+            .scenario
+            .find_behaviour(id)
+            .map(MaliciousBehaviour::create_instance);
+        self.repeat_reports(id);
+    }
+
+    /// Starts the replica of the idle host `id` of a shard, if it has a round to run.
+    fn start_shard_replica(&mut self, id: HostId) -> Result<(), Violation> {
+        if let (LogId::Shard(shard), Some(round)) = (id.log, self.find_shard_round(id)?) {
+            let config = self.create_config(id, derive_host_key(&round, id));
+            let stored = self.hosts[id].disk.open_round(round.id());
+            self.checker.observe_shard_round(id, &round)?;
+            self.start_replica(id, |random, now| {
+                ShardReplica::new(config, round, shard, stored, random, now).into()
+            });
+            self.report_active_faults();
+        }
+        Ok(())
     }
 
     /// Continues whatever an ended fault delayed.
@@ -264,7 +295,7 @@ impl Simulation<'_> {
     }
 
     pub(crate) fn queue_event(&mut self, id: HostId, event: Event) {
-        if self.hosts[id].replica.is_some() {
+        if self.hosts[id].is_running {
             self.hosts[id].inbox.push(event);
             if self.hosts[id].inbox.len() == 1 {
                 let delay = self.random.random_range(Duration::ZERO..MAX_POLL_DELAY);
@@ -283,8 +314,11 @@ impl Simulation<'_> {
 
     fn poll_replica(&mut self, id: HostId) -> Result<(), Violation> {
         self.hosts[id].poll_time = None;
-        if self.is_paused(id) {
+        if self.is_paused(id) || !self.hosts[id].is_running {
             return Ok(());
+        }
+        if self.hosts[id].replica.is_none() {
+            self.start_shard_replica(id)?;
         }
         let time = self.now();
         for event in &self.hosts[id].inbox {
@@ -294,10 +328,11 @@ impl Simulation<'_> {
             }
         }
         self.answer_ended_requests(id)?;
+        self.read_reports(id);
         let host = &mut self.hosts[id];
         let now = host.read_clocks(time);
         let Some(replica) = &mut host.replica else {
-            return Ok(());
+            return self.answer_heartbeats(id);
         };
         let span = tracing::error_span!("node", node = %id, now = ?time).entered();
         for event in host.inbox.drain(..) {
@@ -324,6 +359,7 @@ impl Simulation<'_> {
                 .observe_replica(ObservedNode::new(&self.hosts, id, time))?;
             self.handle_new_milestones();
             self.poll_behaviour(id)?;
+            self.send_reports(id)?;
             DIRECTORIES
                 .into_iter()
                 .for_each(|directory| self.start_sync(id, directory));

@@ -29,6 +29,7 @@ mod network;
 mod queue;
 mod report;
 mod scenario;
+mod seam;
 mod simulation;
 mod topology;
 mod workload;
@@ -66,14 +67,19 @@ fn catch_panic(run: impl FnOnce() -> Result<Report, Violation>) -> Result<Report
     })
 }
 
-/// Runs the scenario that `seed` generates. The error says how to reproduce the failure.
-pub fn run_seed(seed: u64) -> Result<Report, String> {
-    (Scenario::generate(seed).run()).map_err(|violation| describe_failure(seed, &violation))
+/// Runs `scenario`, which was generated from its seed. The error says how to reproduce the failure.
+pub fn run_generated(scenario: &Scenario) -> Result<Report, String> {
+    scenario.run().map_err(|violation| {
+        let (seed, shard_count) = (scenario.seed, scenario.rounds[0].shard_count);
+        let options =
+            format!("--first-seed {seed} --count 1 --shards {shard_count} --log tally=info");
+        format!(
+            "seed {seed}: {violation}\n  reproduce: cargo run --release -p tally-sim -- {options}"
+        )
+    })
 }
 
-fn describe_failure(seed: u64, violation: &Violation) -> String {
-    let command = format!(
-        "cargo run --release -p tally-sim -- --first-seed {seed} --count 1 --log tally=info"
-    );
-    format!("seed {seed}: {violation}\n  reproduce: {command}")
+/// Runs the scenario that `seed` generates, with one shard.
+pub fn run_seed(seed: u64) -> Result<Report, String> {
+    run_generated(&Scenario::generate(seed))
 }

@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
+use std::ops::RangeInclusive;
 use std::process::ExitCode;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 
-use tally_protocol::Digest;
-use tally_sim::{Report, Scenario, run_seed};
+use tally_protocol::{Digest, Manifest};
+use tally_sim::{Report, Scenario, run_generated};
 use tracing_subscriber::EnvFilter;
 
 /// The allocator of the node.
@@ -47,10 +48,22 @@ struct Arguments {
     /// Print a hash of each passing seed's messages. A refactoring must not change any.
     #[arg(long)]
     print_digests: bool,
+    /// The number of shards, or a range to draw it from, such as `1-4`.
+    #[arg(long, default_value = "1", value_parser = parse_shard_counts)]
+    shards: RangeInclusive<NonZero<u8>>,
 }
 
-/// Runs the scenario of a seed.
-type RunSeed = fn(u64) -> Result<Report, String>;
+fn parse_shard_counts(text: &str) -> Result<RangeInclusive<NonZero<u8>>, String> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let counts = first.parse().ok().zip(last.parse::<NonZero<u8>>().ok());
+    let counts = counts.filter(|(first, last)| first <= last && last.get() <= Manifest::MAX_SHARDS);
+    counts.map(|(first, last)| first..=last).ok_or_else(|| {
+        format!(
+            "expected a number or an ascending range from 1 to {}",
+            Manifest::MAX_SHARDS
+        )
+    })
+}
 
 fn main() -> ExitCode {
     let Arguments {
@@ -62,16 +75,17 @@ fn main() -> ExitCode {
         log,
         minimize,
         print_digests,
+        shards,
     } = Arguments::parse();
-    let run: RunSeed = run_seed;
-    let describe_seed = |seed| format!("{:?}", Scenario::generate(seed));
+    let generate_scenario = |seed| Scenario::generate_with_shards(seed, &shards);
+    let describe_seed = |seed| format!("{:?}", generate_scenario(seed));
     let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
     if let Some(text) = filter {
         seeds.retain(|seed| describe_seed(*seed).contains(&text));
     }
     let count = seeds.len();
     if minimize {
-        return print_minimal_failure(first_seed, log);
+        return print_minimal_failure(generate_scenario(first_seed), log);
     }
     if let Some(filter) = log {
         enable_logging(&filter);
@@ -83,10 +97,14 @@ fn main() -> ExitCode {
     let thread_count = threads
         .or(std::thread::available_parallelism().ok())
         .map_or(1, NonZero::get);
-    let (mut times, reports): (Vec<_>, Vec<_>) =
-        run_seeds(run, seeds, thread_count, Duration::from_secs(timeout_s))
-            .into_iter()
-            .unzip();
+    let (mut times, reports): (Vec<_>, Vec<_>) = run_seeds(
+        generate_scenario,
+        seeds,
+        thread_count,
+        Duration::from_secs(timeout_s),
+    )
+    .into_iter()
+    .unzip();
     if print_digests {
         let seeds = times.iter().map(|(_, seed)| seed);
         for (seed, report) in BTreeMap::from_iter(seeds.zip(&reports)) {
@@ -118,8 +136,9 @@ fn enable_logging(filter: &str) {
     subscriber.with_env_filter(EnvFilter::new(filter)).init();
 }
 
-fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
-    let Some((mut scenario, violation)) = Scenario::generate(seed).minimize() else {
+fn print_minimal_failure(scenario: Scenario, log: Option<String>) -> ExitCode {
+    let seed = scenario.seed;
+    let Some((mut scenario, violation)) = scenario.minimize() else {
         println!("seed {seed} violates no promise");
         return ExitCode::SUCCESS;
     };
@@ -134,10 +153,10 @@ fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
     ExitCode::FAILURE
 }
 
-/// Runs `seed` on a thread of its own, which is detached after `timeout`.
-fn run_with_timeout(run: RunSeed, seed: u64, timeout: Duration) -> Result<Report, String> {
-    let (sender, receiver) = mpsc::channel();
-    std::thread::spawn(move || _ = sender.send(run(seed)));
+/// Runs `scenario` on a thread of its own, which is detached after `timeout`.
+fn run_with_timeout(scenario: Scenario, timeout: Duration) -> Result<Report, String> {
+    let (seed, (sender, receiver)) = (scenario.seed, mpsc::channel());
+    std::thread::spawn(move || _ = sender.send(run_generated(&scenario)));
     (receiver.recv_timeout(timeout)).unwrap_or_else(|error| {
         Err(format!(
             "seed {seed} has no report within {timeout:?}: {error}"
@@ -149,7 +168,7 @@ fn run_with_timeout(run: RunSeed, seed: u64, timeout: Duration) -> Result<Report
 ///
 /// It uses no Rayon pool: a worker that waits for an audit would start further seeds on its stack.
 fn run_seeds(
-    run: RunSeed,
+    generate_scenario: impl Fn(u64) -> Scenario + Sync,
     seeds: Vec<u64>,
     thread_count: usize,
     timeout: Duration,
@@ -158,8 +177,8 @@ fn run_seeds(
     let take_seed = || seeds.lock().ok()?.next();
     let run_and_print = |seed| {
         let start = Instant::now();
-        let report =
-            run_with_timeout(run, seed, timeout).inspect_err(|failure| println!("{failure}"));
+        let report = run_with_timeout(generate_scenario(seed), timeout)
+            .inspect_err(|failure| println!("{failure}"));
         Some(((start.elapsed(), seed), report.ok()?))
     };
     let run_worker = || {

@@ -1,6 +1,6 @@
 //! What a run returns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tally_protocol::{NodeSet, Reason, RoundStatus};
@@ -58,6 +58,10 @@ pub struct Report {
     pub accused_nodes: NodeSet,
     /// The number of counted bids.
     pub counted_bid_count: u64,
+    /// The same for each shard of each round that has any.
+    pub shard_bid_counts: Vec<u64>,
+    /// Each `accepted_bid_count` of a status that an honest host served after the set was closed.
+    pub served_bid_counts: BTreeSet<u64>,
     /// The number of carriers' lanes with a valid bid that some node admitted before its close.
     pub admitted_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that reached a running node before the

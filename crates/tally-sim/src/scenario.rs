@@ -227,6 +227,8 @@ pub enum Fault {
     Pause(NodeSet),
     /// Messages between the nodes and all others are dropped.
     Partition(NodeSet),
+    /// The machines of the nodes exchange no reports with the other machines of their own firms.
+    InternalPartition(NodeSet),
     /// Only batches of submissions are dropped between the nodes and all others, as on a congested
     /// link. Votes and seals can then overtake bids.
     BulkPartition(NodeSet),
@@ -371,6 +373,32 @@ impl Scenario {
             fault,
             machine: None,
         });
+        self
+    }
+
+    /// Adds a fault of the machines with index `machine`.
+    pub fn with_machine_fault(
+        mut self,
+        machine: u8,
+        start: Trigger,
+        end: FaultEnd,
+        fault: Fault,
+    ) -> Self {
+        self.faults.push(ScheduledFault {
+            start,
+            end,
+            fault,
+            machine: Some(machine),
+        });
+        self
+    }
+
+    /// Gives every round `shard_count` shards, and runs shard `j` alone on machine `j + 1`.
+    pub fn with_shards(mut self, shard_count: NonZeroU8) -> Self {
+        self.rounds
+            .iter_mut()
+            .for_each(|plan| plan.shard_count = shard_count);
+        self.shard_machines = (1..=shard_count.get()).collect();
         self
     }
 

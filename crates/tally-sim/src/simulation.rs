@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
-use tally_history::VERDICT_TIMEOUT;
+use tally_history::{LogId, VERDICT_TIMEOUT};
 use tally_protocol::{Committee, NodeId};
 
 use crate::carriers::{CarrierTask, Carriers};
@@ -14,8 +14,10 @@ use crate::exchange::{Exchange, ExchangeTask};
 use crate::faults::FaultSchedule;
 use crate::fixture::{add_offset, create_committee, to_wall_time};
 use crate::host::HostTask;
+use crate::malicious::FirmMemory;
 use crate::network::InboundLink;
 use crate::queue::EventQueue;
+use crate::seam::{Seam, SeamReport};
 use crate::topology::{HostId, Hosts, MachineId};
 use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
 
@@ -27,6 +29,8 @@ const SLOW_WORKER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 /// Something that happens at a scheduled time.
 pub(crate) enum Task {
     Host(HostId, HostTask),
+    /// A report arrives on the seam of this shard's host, on the connection with this generation.
+    Report(HostId, u64, SeamReport),
     Exchange(ExchangeTask),
     Carrier(CarrierTask),
     /// The index is into [`Scenario::faults`].
@@ -42,6 +46,9 @@ pub(crate) struct Simulation<'a> {
     pub(crate) queue: EventQueue<Task>,
     pub(crate) hosts: Hosts,
     pub(crate) links: BTreeMap<MachineId, InboundLink>,
+    /// One for each shard's host.
+    pub(crate) seams: BTreeMap<HostId, Seam>,
+    pub(crate) firm_memories: BTreeMap<NodeId, FirmMemory>,
     pub(crate) faults: FaultSchedule,
     pub(crate) exchange: Exchange,
     pub(crate) carriers: Carriers,
@@ -62,6 +69,11 @@ impl<'a> Simulation<'a> {
             queue: EventQueue::new(),
             hosts: Hosts::new(scenario),
             links: BTreeMap::new(),
+            seams: (scenario.list_hosts().into_iter())
+                .filter(|id| id.log != LogId::Control)
+                .map(|id| (id, Seam::default()))
+                .collect(),
+            firm_memories: BTreeMap::new(),
             faults: FaultSchedule::default(),
             exchange: Exchange::default(),
             carriers: Carriers::default(),
@@ -93,6 +105,7 @@ impl<'a> Simulation<'a> {
                 .expect("the exchange always polls again")
             {
                 Task::Host(id, task) => self.run_host_task(id, task)?,
+                Task::Report(id, generation, report) => self.receive_report(id, generation, report),
                 Task::Exchange(task) => self.run_exchange_task(task),
                 Task::Carrier(task) => self.run_carrier_task(task)?,
                 Task::StartFault(index) => self.start_fault(index),
@@ -170,6 +183,11 @@ impl<'a> Simulation<'a> {
     pub(crate) fn handle_new_milestones(&mut self) {
         for (round_index, milestone, time) in std::mem::take(&mut self.checker.new_milestones) {
             self.set_milestone(round_index, milestone, time);
+            if matches!(milestone, Milestone::Open | Milestone::Checkpoint)
+                && !self.seams.is_empty()
+            {
+                self.report_active_faults();
+            }
             match milestone {
                 Milestone::Close => {
                     self.schedule_bids(round_index, time);

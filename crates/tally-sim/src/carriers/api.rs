@@ -1,6 +1,6 @@
 //! A machine's API thread. It does one thing at a time, so each handshake and request delays the others.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,7 +55,7 @@ pub(super) struct Api {
     is_stalled: bool,
     is_running: bool,
     crash_count: u64,
-    pub status_polls: StatusPolls,
+    pub status_polls: BTreeMap<HostId, StatusPolls>,
 }
 
 impl Api {
@@ -183,7 +183,7 @@ impl Simulation<'_> {
         let Some(pending) = self.carriers.requests.get(&id) else {
             return Ok(());
         };
-        let (host, machine, operation) = (pending.host, pending.machine, pending.operation);
+        let (host, operation) = (pending.host, pending.operation);
         let (request, max_wait, is_acknowledged) = match pending.request.call.clone() {
             Call::Submit {
                 submission, wait, ..
@@ -199,11 +199,11 @@ impl Simulation<'_> {
                 return Ok(());
             }
             Call::Status => {
-                self.serve_status(machine, id, String::new(), Duration::ZERO);
+                self.serve_status(host, id, String::new(), Duration::ZERO);
                 return Ok(());
             }
             Call::StatusChange { since, wait } => {
-                self.serve_status(machine, id, since, wait);
+                self.serve_status(host, id, since, wait);
                 return Ok(());
             }
             Call::Document(_) => unreachable!("no simulated client runs a Download"),

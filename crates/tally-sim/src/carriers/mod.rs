@@ -58,8 +58,8 @@ pub(crate) enum CarrierTask {
     Arrive(RequestId),
     /// The API thread has spent the time of its current work. The number is its `crash_count`.
     FinishWork(MachineId, u64),
-    /// The machine looks for long polls to answer.
-    CheckStatus(MachineId),
+    /// The host looks for long polls to answer.
+    CheckStatus(HostId),
     /// The node has the next part of a response.
     Write(RequestId, Output),
     /// That part arrives at the client.
@@ -160,7 +160,7 @@ impl Simulation<'_> {
             CarrierTask::FinishWork(machine, crash_count) => {
                 self.finish_work(machine, crash_count)?
             }
-            CarrierTask::CheckStatus(machine) => self.check_status(machine),
+            CarrierTask::CheckStatus(host) => self.check_status(host),
             CarrierTask::Write(id, output) => self.queue_output(id, output),
             CarrierTask::Read(id, output) => self.read_output(id, output),
         }
@@ -289,7 +289,7 @@ impl Simulation<'_> {
         };
         let mut transfer = Transfer::new(&self.committee, submissions, now, options);
         let upload_index = self.carriers.uploads.len();
-        if upload_index.is_multiple_of(2) {
+        if upload_index.is_multiple_of(2) || round.shard_count().get() > 1 {
             transfer.set_round(round);
         }
         self.carriers.uploads.push(Upload {

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use tally_client::Response;
 use tally_protocol::RoundStatus;
+use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
 use tally_replica::RequestId;
 
 use super::CarrierTask;
 use super::api::Output;
 use crate::simulation::Simulation;
-use crate::topology::{HostId, MachineId};
+use crate::topology::HostId;
 
 /// How often the status is compared while clients wait for it to change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -21,7 +22,7 @@ struct StatusPoll {
     ends_at: Duration,
 }
 
-/// The status requests that one machine has not answered.
+/// The status requests that one host has not answered.
 #[derive(Default)]
 pub(super) struct StatusPolls {
     polls: Vec<StatusPoll>,
@@ -32,34 +33,52 @@ pub(super) struct StatusPolls {
 }
 
 impl Simulation<'_> {
+    fn get_status_polls(&mut self, host: HostId) -> &mut StatusPolls {
+        let api = self.carriers.get_api(self.scenario.get_machine(host));
+        api.status_polls.entry(host).or_default()
+    }
+
+    /// A shard's host without a replica has the status of its coordinator.
+    fn get_served_status(&self, host: HostId) -> Option<NodeStatus> {
+        match &self.hosts[host].replica {
+            Some(replica) => Some(replica.get_status()),
+            None => self.seams.get(&host)?.control_report()?.status().cloned(),
+        }
+    }
+
     /// Answers request `id` after `wait`, or once the certified tag differs from `since`.
     pub(super) fn serve_status(
         &mut self,
-        machine: MachineId,
+        host: HostId,
         id: RequestId,
         since: String,
         wait: Duration,
     ) {
         let ends_at = self.now() + wait;
-        let polls = &mut self.carriers.get_api(machine).status_polls.polls;
+        let polls = &mut self.get_status_polls(host).polls;
         polls.push(StatusPoll { id, since, ends_at });
-        self.answer_status_polls(machine);
+        self.answer_status_polls(host);
     }
 
-    pub(super) fn check_status(&mut self, machine: MachineId) {
-        let (now, state) = (self.now(), &mut self.carriers.get_api(machine).status_polls);
+    pub(super) fn check_status(&mut self, host: HostId) {
+        let (now, state) = (self.now(), self.get_status_polls(host));
         if state.check_time.take_if(|time| *time == now).is_some() {
-            self.answer_status_polls(machine);
+            self.answer_status_polls(host);
         }
     }
 
-    fn answer_status_polls(&mut self, machine: MachineId) {
+    fn answer_status_polls(&mut self, host: HostId) {
         let now = self.now();
-        let Some(replica) = &self.hosts[HostId::coordinator(machine.node)].replica else {
+        let Some(status) = self.get_served_status(host) else {
+            for poll in std::mem::take(&mut self.get_status_polls(host).polls) {
+                let error =
+                    ApiError::new(ErrorCode::NotAvailable, "the coordinator has not reported");
+                self.queue_output(poll.id, Output::Response(Response::Error(error)));
+            }
             return;
         };
-        let status = replica.get_status();
-        let state = &mut self.carriers.get_api(machine).status_polls;
+        self.checker.observe_status(&self.hosts[host], &status);
+        let state = self.get_status_polls(host);
         if status.certificate.is_some() && status.certificate != state.certificate {
             state.certificate.clone_from(&status.certificate);
             let certified = status
@@ -73,7 +92,7 @@ impl Simulation<'_> {
         let due_polls = Vec::from_iter(state.polls.extract_if(.., is_due));
         if !state.polls.is_empty() && state.check_time.is_none() {
             state.check_time = Some(now + WATCH_INTERVAL);
-            self.schedule_carrier_task(WATCH_INTERVAL, CarrierTask::CheckStatus(machine));
+            self.schedule_carrier_task(WATCH_INTERVAL, CarrierTask::CheckStatus(host));
         }
         for poll in due_polls {
             let response = Response::Status(Box::new(status.clone()));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_history::ProcessState;
+use tally_history::{LogId, ProcessState};
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{
     Answer, Answers, ItemId, ItemKind, NodeId, Reason, Receipt, RefusalScope, RoundId, Timestamp,
@@ -275,6 +275,15 @@ impl Checker<'_> {
             Promise::P1,
             receipt.verify(self.get_committee(round, node.log)).is_ok(),
             "node {node} serves the invalid {receipt:?}"
+        );
+        let logs = LogId::list_all(self.scenario.get_shard_count(round)).into_iter();
+        let other_log = logs
+            .filter(|log| *log != node.log)
+            .find(|log| receipt.verify(self.get_committee(round, *log)).is_ok());
+        require!(
+            Promise::P1,
+            other_log.is_none(),
+            "node {node} serves a receipt that is also valid in {other_log:?}"
         );
         let holders = self
             .holders

@@ -17,7 +17,7 @@ use tally_replica::{BatchSource, StoredOutcomes};
 use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
 use crate::carriers::SentSubmission;
-use crate::fixture::{MIN_BIDS, get_round_id};
+use crate::fixture::{MIN_BIDS, get_carrier_key, get_round_id};
 use crate::topology::{HostId, Hosts};
 use crate::{Fault, Promise, Report, Violation};
 
@@ -48,6 +48,9 @@ impl RoundRecord {
         for (lane, id) in &self.model.counted_bids {
             let facts = &self.items[id];
             let ciphertext = round.hash_ciphertexts([&facts.content.item.bytes[..]])[0];
+            builder.select_shard(
+                round.get_carrier_shard(&get_carrier_key(facts.carrier_index).public_key()),
+            );
             builder.add_bid(*lane, id);
             builder.add_ciphertext(*lane, CarrierIndex(facts.carrier_index), ciphertext);
         }

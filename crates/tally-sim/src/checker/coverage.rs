@@ -94,6 +94,12 @@ impl Checker<'_> {
             report.max_replication_delay = report.max_replication_delay.max(delay);
         }
         report.max_erasure_delay = report.max_erasure_delay.max(record.max_erasure_delay);
+        let mut counts = BTreeMap::<_, u64>::new();
+        for (_, id) in &record.model.counted_bids {
+            *counts.entry(record.items[id].log).or_default() += 1;
+        }
+        report.shard_bid_counts.extend(counts.into_values());
+        report.served_bid_counts.extend(&record.served_bid_counts);
         if record.reopened_shard_count > 0 {
             *report
                 .case_counts

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tally_protocol::api::NodeStatus;
 use tally_protocol::{NodeId, NodeSet, VerifiedRound};
-use tally_replica::Replica;
+use tally_replica::Driver;
 
 use super::{Checker, RoundRecord, require};
 use crate::topology::{HostId, Hosts};
@@ -26,14 +26,11 @@ impl Checker<'_> {
             .filter(|_| !has_exchange_given_up)
             .map(|round| self.find_share_holders(round, hosts));
         let mut lines = String::new();
-        for status in hosts
-            .as_slice()
-            .iter()
-            .flat_map(|host| &host.replica)
-            .map(Replica::get_status)
-        {
+        for host in hosts.as_slice() {
+            let Some(status) = host.replica.as_ref().map(Driver::get_status) else {
+                continue;
+            };
             let NodeStatus {
-                node,
                 round,
                 phase,
                 height,
@@ -43,7 +40,8 @@ impl Checker<'_> {
             } = status;
             let _ = write!(
                 lines,
-                "\n  node {node}: round {round}, {phase:?}, height {height}, has_key_share {has_key_share}, {delay_reason:?}"
+                "\n  node {}: round {round}, {phase:?}, height {height}, has_key_share {has_key_share}, {delay_reason:?}",
+                host.id
             );
         }
         require!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_history::LogId;
-use tally_protocol::{ItemKind, NodeId, NodeSet, RoundId, Timestamp};
+use tally_protocol::{Digest, ItemKind, NodeId, NodeSet, RoundId, Timestamp};
 use tally_replica::{Batch, BatchId, Block};
 
 use super::shard_model::ShardModel;
@@ -28,6 +28,8 @@ pub(crate) struct LogRecord {
     pub(super) plan_writers: NodeSet,
     /// The latest close that each honest node has learned of since it last lost data, and when it did.
     pub(super) known_close_times: BTreeMap<NodeId, (Timestamp, Duration)>,
+    /// The digest of a shard's summary of each set, and the honest nodes that have signed it.
+    pub(super) summaries: BTreeMap<ItemKind, (Digest, NodeSet)>,
     /// It stays empty in the control log.
     pub(super) shard: ShardModel,
 }

@@ -22,11 +22,11 @@ impl Checker<'_> {
         };
         let (round_id, round, result) =
             (replica.round(), replica.get_round(), replica.get_result());
-        let round_index = get_round_index(round_id);
+        let (round_index, is_coordinator) = (get_round_index(round_id), id.log == LogId::Control);
         if let Some(time) = replica.get_pending_close() {
             let record = &mut self.rounds[round_index];
             let can_be_held = now >= to_simulated_time(time) && !record.model.is_closed;
-            if can_be_held && replica.get_status().hold.is_some() {
+            if can_be_held && is_coordinator && replica.get_status().hold.is_some() {
                 record.hold_times.entry(time).or_insert(now);
             }
             let known = record
@@ -39,6 +39,7 @@ impl Checker<'_> {
             }
         }
         if let Some(time) = self.milestones.get(&(round_index, Milestone::Result))
+            && is_coordinator
             && result.is_none()
             && replica.get_status().has_key_share
         {
@@ -71,6 +72,9 @@ impl Checker<'_> {
             let is_equal = known.certificate.statement == result.certificate.statement
                 && known.lanes == result.lanes;
             require!(Promise::P5, is_equal, "node {id} serves a second result");
+            if !is_coordinator {
+                return Ok(());
+            }
             let is_first = self.rounds[round_index].result_servers.insert(node);
             let read_result = || host.disk.current_files().read_archive_plan()?.result;
             require!(
@@ -211,6 +215,9 @@ impl Checker<'_> {
                 let body = RecordBody::Shares { chunk, shares };
                 self.check_record_is_backed(observed, round, &body)?;
                 self.observe_record(observed, round, &body)?;
+            }
+            Message::SummarySignature { signed, .. } => {
+                self.observe_summary_signature(observed, &signed.statement)?
             }
             Message::GetRepair { .. } => self.repair_request_count += 1,
             Message::Batch(batch) => {

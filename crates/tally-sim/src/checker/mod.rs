@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`model`] | Nothing: it executes the log independently, and gives the expected verdicts. |
 //! | [`shard_model`] | The same for a shard's own log, and the close across the logs. |
+//! | [`shards`] | What the hosts of shards run, sign and serve, as it happens. |
 //! | [`logs`] | Each committed block, as it happens. |
 //! | [`messages`] | Each write and message of an honest node, as it happens. |
 //! | [`votes`] | Each vote and proposal of an honest node, as it happens. |
@@ -28,6 +29,7 @@ mod messages;
 mod model;
 mod public_archive;
 mod shard_model;
+mod shards;
 mod votes;
 
 use std::cell::OnceCell;
@@ -79,6 +81,8 @@ pub(crate) struct ItemFacts {
 #[derive(Default)]
 pub(crate) struct RoundRecord {
     pub(crate) round: Option<Arc<VerifiedRound>>,
+    /// The round that the shards' hosts run. A malicious coordinator can have it before `round` is known.
+    pub(crate) shard_round: Option<Arc<VerifiedRound>>,
     pub(crate) result: Option<Arc<PublishedResult>>,
     pub(crate) checkpoint: Option<Certificate<Checkpoint>>,
     pub(crate) model: RoundModel,
@@ -108,6 +112,8 @@ pub(crate) struct RoundRecord {
     holder_quorum_time: Option<Duration>,
     /// When an honest node first showed an outage hold, for each close.
     hold_times: BTreeMap<Timestamp, Duration>,
+    /// The counts of bids in the statuses that honest hosts have served since the set was closed.
+    served_bid_counts: BTreeSet<u64>,
     /// When the control log first had an outage, for each close.
     logged_hold_times: BTreeMap<Timestamp, Duration>,
     /// The number of times that a shard had sealed a close that the control log then extended.
@@ -228,8 +234,22 @@ impl<'a> Checker<'a> {
     }
 
     /// Returns the committee under which the hosts of `log` sign in `round`.
-    pub(crate) fn get_committee(&self, _round: RoundId, _log: LogId) -> &Committee {
-        &self.committee
+    pub(crate) fn get_committee(&self, round: RoundId, log: LogId) -> &Committee {
+        match (log, &self.get_round(round).shard_round) {
+            (LogId::Shard(shard), Some(round)) => round.get_shard_committee(shard),
+            _ => &self.committee,
+        }
+    }
+
+    /// Returns the round that has opened and not ended, if it needs the hosts of the shard `log`.
+    pub(crate) fn find_open_round(&self, log: LogId) -> Option<&Arc<VerifiedRound>> {
+        let record = self
+            .rounds
+            .iter()
+            .find(|record| record.checkpoint.is_none())?;
+        let round = record.round.as_ref()?;
+        (log != LogId::Control && LogId::list_all(round.shard_count()).contains(&log))
+            .then_some(round)
     }
 
     /// Fixes the time of a milestone, unless it has one.

@@ -102,7 +102,15 @@ impl Checker<'_> {
         submissions: Vec<BatchId>,
         records: &[BatchId],
     ) -> Result<(), Violation> {
-        let shard = &mut self.get_round_mut(round).get_log_mut(log).shard;
+        let record = self.get_round_mut(round);
+        let close_time = (record.model.manifest.as_ref()).map(|manifest| manifest.close_time);
+        let shard = &mut record.get_log_mut(log).shard;
+        // The log starts with the manifest's close.
+        let opening = close_time.map(|close_time| Directive::OpenBids {
+            close_time,
+            is_released: false,
+        });
+        shard.directive = shard.directive.max(opening);
         if shard.get_close_time().is_some() {
             shard.pending_blocks.push((height, submissions));
         }

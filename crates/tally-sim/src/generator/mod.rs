@@ -2,6 +2,7 @@
 
 mod lasting_faults;
 mod schedules;
+mod shards;
 
 use std::ops::Range;
 
@@ -44,6 +45,7 @@ impl Scenario {
         generator.choose_environment();
         if seed >= FIRST_LASTING_FAULT_SEED {
             generator.choose_lasting_fault();
+
             return generator.scenario;
         }
         generator.choose_rounds();
@@ -75,6 +77,7 @@ impl Scenario {
         } else if node_count <= 7 && generator.random.random_bool(0.03) {
             generator.add_bulk_uploads();
         }
+
         generator.scenario
     }
 }

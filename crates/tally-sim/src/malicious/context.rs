@@ -1,6 +1,6 @@
 //! What a malicious wrapper knows, and the forgeries that several of them share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rand::RngExt;
@@ -11,26 +11,40 @@ use tally_protocol::{
     Statement, Submission, Timestamp,
 };
 use tally_replica::{
-    Acknowledgement, Batch, BatchId, BlockProposal, ConsensusMessage, Message, Replica, Vote,
-    VoteKind,
+    Acknowledgement, Batch, BatchId, BlockProposal, ConsensusMessage, Driver, Message, ShardReport,
+    SummaryStatement, Vote, VoteKind,
 };
 
-use crate::Random;
 use crate::checker::RoundRecord;
 use crate::disk::RoundFiles;
-use crate::fixture::{get_carrier_key, get_node_key};
+use crate::fixture::{derive_host_key, get_carrier_key, get_node_key, get_round_index};
+use crate::topology::HostId;
+use crate::{Random, Scenario};
+
+/// What one host of a malicious firm has seen, for its other hosts to reuse.
+#[derive(Default)]
+pub(crate) struct FirmMemory {
+    pub(super) messages: VecDeque<(LogId, Message)>,
+    pub(super) reports: BTreeMap<LogId, ShardReport>,
+    pub(super) summaries: BTreeMap<(LogId, ItemKind), SummaryStatement>,
+}
 
 pub(crate) struct Context<'a> {
     pub(super) node: NodeId,
     pub(super) log: LogId,
     pub(super) round: RoundId,
     pub(super) wall_time: Timestamp,
+    /// The committee of `log`, and that of the coordinators.
     pub(super) committee: &'a Committee,
+    pub(super) round_committee: &'a Committee,
+    pub(super) scenario: &'a Scenario,
     pub(super) honest_nodes: NodeSet,
-    pub(super) signs_mutated_batches: bool,
-    pub(super) replica: &'a Replica,
+
+    pub(super) replica: &'a Driver,
     pub(super) files: &'a RoundFiles,
     pub(super) record: &'a RoundRecord,
+    /// What the firm's hosts share.
+    pub(super) firm: &'a mut FirmMemory,
     pub(super) random: &'a mut Random,
     pub(super) outbox: Vec<(NodeSet, Message)>,
     pub(super) action_count: &'a mut u64,
@@ -47,10 +61,17 @@ impl Context<'_> {
     }
 
     pub(super) fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
+        self.sign_as(self.node, statement)
+    }
+
+    /// Signs with the key that the malicious `node` has in this log.
+    pub(super) fn sign_as<T: Statement>(&self, node: NodeId, statement: T) -> Signed<T> {
+        let round = self.record.shard_round.as_ref();
+        let key = round.map(|round| derive_host_key(round, HostId::new(self.log, node)));
         Signed::new(
             self.committee,
-            self.node,
-            get_node_key(self.node),
+            node,
+            key.as_ref().unwrap_or(get_node_key(node)),
             statement,
         )
     }
@@ -84,9 +105,16 @@ impl Context<'_> {
             lane: LaneIndex(0),
             bytes: self.random.random::<[u8; 16]>().to_vec().into(),
         };
+        let mut indices = 0..self
+            .scenario
+            .rounds
+            .get(get_round_index(self.round))
+            .map_or(0, |plan| plan.carrier_count);
+        let carrier_index =
+            indices.find(|index| self.scenario.get_carrier_log(self.round, *index) == self.log);
         let submission = Submission::sign(
-            self.committee,
-            get_carrier_key(0),
+            self.round_committee,
+            get_carrier_key(carrier_index.unwrap_or(0)),
             ItemKind::Bid,
             self.round,
             &[item],

@@ -7,11 +7,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tally_protocol::{NodeSet, RecordBody, Signed, Timestamp};
+use tally_protocol::{NodeSet, RecordBody, Timestamp};
 use tally_replica::{Acknowledgement, Message};
 
 use super::{Behaviour, Context};
-use crate::fixture::get_node_key;
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -61,8 +60,7 @@ impl Behaviour for DelayedClose {
                 round: context.round,
                 batches: vec![batch.id()],
             };
-            let mut signed =
-                Signed::new(context.committee, signer, get_node_key(signer), statement);
+            let mut signed = context.sign_as(signer, statement);
             signed.signature.0[32] ^= u8::from(context.random.random_bool(0.1));
             context.send_forgery(victim, Message::Acknowledge(Arc::new(signed)));
         }

@@ -13,6 +13,7 @@ mod equivocating_leader;
 mod equivocating_origin;
 mod equivocating_voter;
 mod false_complaint;
+mod false_directives;
 mod false_endorsement;
 mod false_omission;
 mod false_outcomes;
@@ -20,14 +21,18 @@ mod false_plaintext;
 mod false_refusal;
 mod false_search_results;
 mod false_share_loss;
+mod false_summary;
+mod false_summary_parts;
 mod forged_round_keys;
 mod late_bid_injection;
+mod misrouted_bids;
 mod mutated_messages;
 mod private_decryption;
 // The reference implementation builds invalid messages that carry valid proofs.
 #[allow(dead_code, clippy::unwrap_used)]
 #[path = "../../../tally-crypto/tests/threshold/reference.rs"]
 mod reference;
+mod replayed_statements;
 mod shares_for_another_set;
 mod slow_combiner;
 mod trickled_batches;
@@ -35,13 +40,15 @@ mod withheld_batch;
 mod withheld_search_results;
 mod withheld_share_sets;
 
+use tally_history::LogId;
 use tally_protocol::{Answers, CertifiedRound, NodeId, NodeSet};
-use tally_replica::{Envelope, Message, Request};
+use tally_replica::{Envelope, Message, Request, ShardReport};
 
 use self::context::Context;
-use crate::Violation;
+pub(crate) use self::context::FirmMemory;
 use crate::simulation::Simulation;
 use crate::topology::HostId;
+use crate::{Scenario, Violation};
 
 /// The hooks of a wrapper. The defaults behave honestly.
 pub(crate) trait Behaviour {
@@ -72,6 +79,11 @@ pub(crate) trait Behaviour {
         _round: &CertifiedRound,
     ) -> Option<CertifiedRound> {
         None
+    }
+
+    /// Returns what the firm's coordinator gets instead of a shard's `report`, if anything.
+    fn forge_report(&mut self, _context: &mut Context, report: ShardReport) -> Option<ShardReport> {
+        Some(report)
     }
 
     /// Runs after each poll of the replica.
@@ -170,6 +182,36 @@ define_behaviours! {
         /// Helps to certify the result, and withholds its share sets from the archives.
         withheld_share_sets::WithheldShareSets,
     ]
+    /// The behaviours of a firm whose shards are compromised. Its coordinator is honest, and is checked as such.
+    SHARD_MACHINES = [
+        /// Signs false summaries, and gives its coordinator altered ones.
+        false_summary::FalseSummary,
+        /// Signs another shard's summary, and gives its coordinator that shard's report as its own.
+        false_summary::SummaryOfAnotherShard,
+        /// Signs no summary, and gives its coordinator none.
+        false_summary::WithheldSummary,
+        /// Orders valid bids of other shards' carriers in its own log.
+        misrouted_bids::MisroutedBids,
+    ]
+    /// The other behaviours that take effect only in a round with several shards.
+    SHARDS = [
+        /// Serves altered parts of summaries, other shards' certificates, or no part at all.
+        false_summary_parts::FalseSummaryParts,
+        /// Sends each log the messages of its other logs.
+        replayed_statements::ReplayedStatements,
+        /// Relays directives and decisions that no log has reached.
+        false_directives::FalseDirectives,
+    ]
+}
+
+impl Scenario {
+    /// Returns what the host `id` does, unless it is honest.
+    pub(crate) fn find_behaviour(&self, id: HostId) -> Option<MaliciousBehaviour> {
+        let (_, behaviour) = self.malicious.iter().find(|(node, _)| *node == id.node)?;
+        let is_spared =
+            id.log == LogId::Control && MaliciousBehaviour::SHARD_MACHINES.contains(behaviour);
+        (!is_spared).then_some(*behaviour)
+    }
 }
 
 impl Simulation<'_> {
@@ -190,9 +232,12 @@ impl Simulation<'_> {
             log: id.log,
             round,
             wall_time,
-            committee: &self.committee,
+            committee: self.checker.get_committee(round, id.log),
+            round_committee: &self.committee,
+            scenario: self.scenario,
+            firm: self.firm_memories.entry(id.node).or_default(),
             honest_nodes: self.scenario.get_honest_nodes(),
-            signs_mutated_batches: self.scenario.signs_mutated_batches,
+
             replica,
             files: host.disk.current_files(),
             record: self.checker.get_round(round),
@@ -252,6 +297,17 @@ impl Simulation<'_> {
             behaviour.forge_round(context, round)
         })
         .map(Option::flatten)
+    }
+
+    pub(crate) fn forge_report(
+        &mut self,
+        id: HostId,
+        report: ShardReport,
+    ) -> Result<Option<ShardReport>, Violation> {
+        let forged = self.call_behaviour(id, |behaviour, context| {
+            behaviour.forge_report(context, report.clone())
+        });
+        Ok(forged?.unwrap_or(Some(report)))
     }
 
     pub(crate) fn poll_behaviour(&mut self, id: HostId) -> Result<(), Violation> {

@@ -72,7 +72,7 @@ fn sign_again(context: &mut Context, message: Message) -> Message {
         }
         Message::Batch(batch) => Message::Batch(match batch.record() {
             Some(record) => Arc::new(Batch::from_record(context.sign(record.statement.clone()))),
-            None if context.signs_mutated_batches && context.random.random_bool(0.75) => {
+            None if context.scenario.signs_mutated_batches && context.random.random_bool(0.75) => {
                 let copy = Batch::parse(batch.bytes().clone()).expect("it was decoded");
                 Arc::new(context.sign_batch(copy))
             }

@@ -1,0 +1,72 @@
+//! Checks what the hosts of shards run, sign and serve.
+
+use std::sync::Arc;
+
+use tally_protocol::api::NodeStatus;
+use tally_protocol::{ItemKind, NodeSet, VerifiedRound};
+use tally_replica::SummaryStatement;
+
+use super::{Checker, ObservedNode, require};
+use crate::host::Host;
+use crate::topology::HostId;
+use crate::{Promise, Violation};
+
+impl Checker<'_> {
+    /// Notes that `id` starts the replica of a shard of `round`.
+    pub(crate) fn observe_shard_round(
+        &mut self,
+        id: HostId,
+        round: &Arc<VerifiedRound>,
+    ) -> Result<(), Violation> {
+        let record = self.get_round_mut(round.id());
+        let known = record.shard_round.get_or_insert_with(|| round.clone());
+        require!(
+            Promise::Agreement,
+            known.digest() == round.digest(),
+            "node {id} runs a round with other keys"
+        );
+        Ok(())
+    }
+
+    /// A shard has one summary of each set. A replica signs it only for the closed set, and that of the
+    /// claims only once its part of the archive is synced.
+    pub(super) fn observe_summary_signature(
+        &mut self,
+        ObservedNode { id, host, .. }: ObservedNode,
+        statement: &SummaryStatement,
+    ) -> Result<(), Violation> {
+        let (record, kind) = (self.get_round_mut(statement.round), statement.kind);
+        require!(
+            Promise::P3,
+            record.model.is_closed,
+            "node {id} signs a summary of {kind:?} before the set is closed"
+        );
+        let summaries = &mut record.get_log_mut(id.log).summaries;
+        match summaries.get(&kind) {
+            None => _ = summaries.insert(kind, (statement.digest, NodeSet::default())),
+            Some((digest, signers)) => require!(
+                Promise::Agreement,
+                *digest == statement.digest,
+                "node {id} signs another summary of {kind:?} than {signers:?}"
+            ),
+        }
+        let is_first = summaries
+            .get_mut(&kind)
+            .is_some_and(|(_, signers)| signers.insert(id.node));
+        let read_result = || host.disk.current_files().read_archive_plan()?.result;
+        require!(
+            Promise::P4,
+            !is_first || kind == ItemKind::Bid || read_result().is_some(),
+            "node {id} signs the summary of the claims before it has synced its archive"
+        );
+        Ok(())
+    }
+
+    /// Notes a `status` that a client gets from `host`.
+    pub(crate) fn observe_status(&mut self, host: &Host, status: &NodeStatus) {
+        let record = self.get_round_mut(status.round);
+        if record.model.is_closed && !host.is_malicious {
+            record.served_bid_counts.insert(status.accepted_bid_count);
+        }
+    }
+}
