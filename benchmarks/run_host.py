@@ -5,9 +5,8 @@
     run_host.py generators --committee DIRECTORY --machine 1/3 --work-directory DIRECTORY \\
         --output DIRECTORY WORKLOAD -- REPLAY_OPTION...
 
-`node` starts from an empty disk, and runs until SIGTERM or --stop-after-s.
-`generators` runs until its replays end. Both write below --output, from where time_table.py reads.
-docs/testnet.md has the whole procedure.
+`node` starts from an empty disk, and runs until SIGTERM. `generators` runs until its replays end.
+Both write below --output, from where time_table.py reads. docs/testnet.md has the whole procedure.
 """
 
 import argparse
@@ -177,9 +176,7 @@ def run_node(arguments: argparse.Namespace, work_directory: Path) -> int:
             process.send_signal(FAULT_SIGNALS[action])
             with (output_directory / "faults").open("a") as faults:
                 print(f"{action} at {admin.get_time_after_close():+.1f} s", file=faults)
-        while process.poll() is None and admin.get_time_after_close() < arguments.stop_after_s:
-            time.sleep(0.1)
-        return 0 if arguments.fault else process.returncode or 0
+        return process.wait()
     finally:
         process.kill()
         process.wait()
@@ -235,9 +232,6 @@ def parse_arguments() -> argparse.Namespace:
     node = roles.add_parser("node", parents=[common])
     node.set_defaults(run_role=run_node)
     node.add_argument("--node", required=True, help="such as 3, or 3.2 for its second machine")
-    node.add_argument(
-        "--stop-after-s", type=float, default=math.inf, help="exit this long after the close"
-    )
     node.add_argument(
         "--fault",
         type=parse_fault,

@@ -298,6 +298,10 @@ impl Replay<'_> {
         let (monitor, close_time_ms) = (self.exchange.monitor, close_time.0 as f64);
         self.close_time_ms.send_replace(Some(close_time_ms));
         let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
+        if self.shard_count > 1 && self.options.crowd.is_separate() {
+            // Separate clients start with the placements of the first pooled one.
+            clients[0].load_placements().await;
+        }
         let crowd = self.options.crowd.is_separate().then(|| {
             let (options, generator) = (self.options.crowd, self.options.get_generator());
             Crowd::start(

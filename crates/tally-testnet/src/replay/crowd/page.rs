@@ -64,6 +64,7 @@ impl Page {
         let terms = (client.get_document(round.id(), "terms", None, decode)).await?;
         watcher.add_round(&terms);
         if let Some(key) = &self.carrier {
+            client.select_home_shard(&terms, key);
             client.find_roster_entry(&terms, key).await?;
         }
         Ok(())
