@@ -171,3 +171,8 @@ new build with 3.5, at half the clients a machine. In the third row 9,321 bids s
 Those 9,321 were all of one of the three generators on the starved machine. It never finished downloading the result, and ended by its timeout 89 s after the close, so no node withheld a verdict.
 The other two had as many bids outstanding, and got 17,655 `late` verdicts in the 18 s after it had ended. Until then that machine received about 1 MB/s for 2 vCPUs of system time, and its pages opened 11 to 14
 connections each, against 2.7 in a valid run. So the clients' reconnections probably kept its tunnel saturated until a third of them stopped. That was not traced.
+
+## The third question
+
+Do arrival certificates end the losses of Last-second with paused and with killed nodes, and is Thursday as fast as before them and before shards?
+It needs the same 21 nodes with 2 vCPUs, and at least six generators' machines.
