@@ -76,6 +76,12 @@ def derive_item_context(
     return compute_hash(domain, round_digest, carrier_key, encode(lane, U32))
 
 
+def derive_unit_context(bid_context: bytes, unit: int) -> bytes:
+    if unit == 0:
+        return bid_context
+    return compute_hash("tally v5 unit context", bid_context, encode(unit, U8))
+
+
 def hash_possession(committee_id: bytes, round_id: int, node: int, shard: int) -> bytes:
     numbers = encode(round_id, U64), encode(node, U8), encode(shard, U8)
     return compute_hash("tally v5 key possession", committee_id, *numbers)

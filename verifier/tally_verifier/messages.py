@@ -64,6 +64,11 @@ class LaneV2(LaneV1):
 
 
 @dataclass(frozen=True)
+class LaneV5(LaneV2):
+    max_units: U8
+
+
+@dataclass(frozen=True)
 class Carrier:
     id: str
     public_key: PublicKey
@@ -142,6 +147,7 @@ class ManifestV4(ManifestV3):
 
 @dataclass(frozen=True)
 class TermsV5(TermsV3):
+    lanes: list[LaneV5]  # type: ignore[assignment]  # The field keeps its position.
     shard_count: U8
 
 
@@ -152,7 +158,7 @@ class ManifestV5(TermsV5):
     carriers: list[Carrier]
 
 
-Lane = LaneV2 | LaneV1
+Lane = LaneV5 | LaneV2 | LaneV1
 DeclaredManifest = ManifestV5 | ManifestV4 | ManifestV3 | ManifestV2
 Manifest = DeclaredManifest | ManifestV1
 

@@ -11,7 +11,7 @@ from .messages import Claim, Manifest, PublishedResult
 
 @dataclass(frozen=True)
 class Tally:
-    """Declarations are in `claims` by lane, and then by rank.
+    """Declarations are in `claims` by lane, and then by the rank of their first unit.
 
     A public archive has neither `bids` nor `claims`, and only it has a `certified_claim_count`.
     """

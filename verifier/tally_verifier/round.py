@@ -9,13 +9,31 @@ from .crypto.ed25519 import is_valid_key
 from .crypto.layout import Layout
 from .digests import compute_hash, hash_manifest
 from .errors import require
-from .messages import CertifiedRound, Manifest, ManifestV1, ManifestV5, ShardedRoundKeys
+from .messages import (
+    CertifiedRound,
+    Lane,
+    LaneV5,
+    Manifest,
+    ManifestV1,
+    ManifestV5,
+    ShardedRoundKeys,
+)
 
 _CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f]")
 
 
 def build_layout(manifest: Manifest) -> Layout:
-    return Layout(manifest.step_count, manifest.steps_per_element, len(manifest.carriers))
+    capacity = len(manifest.carriers) * max(map(get_max_units, manifest.lanes), default=1)
+    return Layout(manifest.step_count, manifest.steps_per_element, capacity)
+
+
+def get_max_units(lane: Lane) -> int:
+    return lane.max_units if isinstance(lane, LaneV5) else 1
+
+
+def split_units(data: bytes, size: int) -> list[bytes]:
+    """Split an item into the bids, ciphertexts or declarations of its units (protocol.md 8.7)."""
+    return [data[start : start + size] for start in range(0, len(data), size)]
 
 
 def get_shard_count(manifest: Manifest) -> int:
@@ -45,6 +63,7 @@ def verify_manifest(manifest: Manifest) -> None:
     for lane in lanes:
         require(lane.price_step > 0, f"price_step of lane {lane.id!r} is 0")
         require(lane.demand > 0, f"demand of lane {lane.id!r} is 0")
+        require(1 <= get_max_units(lane) <= 16, f"max_units of lane {lane.id!r} is not in 1..16")
         price_limit = lane.min_price + manifest.step_count * lane.price_step
         require(price_limit < 2**64 - 1, f"the prices of lane {lane.id!r} overflow")
     for carrier in carriers:
@@ -99,6 +118,9 @@ class VerifiedRound:
         """protocol.md 7.4."""
         digest = compute_hash("tally v5 shard", self.manifest.carriers[carrier].public_key)
         return int.from_bytes(digest[:8], "little") % self.shard_count
+
+    def get_max_units(self, lane: int) -> int:
+        return get_max_units(self.manifest.lanes[lane])
 
     def describe_lane(self, lane: int) -> str:
         return f"lane {self.manifest.lanes[lane].id!r}"

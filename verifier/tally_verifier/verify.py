@@ -8,7 +8,7 @@ from .checks.claims import check_public_claims
 from .checks.declarations import (
     check_clearing_steps,
     check_declarations,
-    rank_declarers,
+    rank_answers,
     summarize_declarations,
 )
 from .checks.events import check_events, hash_events
@@ -71,7 +71,8 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         else:
             answers = check_declarations(round_, manifest, counted, archive, result)
             summary = summarize_declarations(manifest, counted, result, answers)
-            claims = rank_declarers(manifest, result.certificate.statement.seed, answers)
+            ranked = rank_answers(manifest, result.certificate.statement.seed, answers)
+            claims = list(dict.fromkeys(claim for claim, _ in ranked))
             conclusion = Declared(result.certificate.statement, summary)
         bids = list(counted.bids.values())
         tally = Tally(manifest, bids, result, claims, has_lane_shares(archive.shares))

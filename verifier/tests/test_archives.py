@@ -19,12 +19,15 @@ from tally_verifier.checks.structure import MAGIC, read_entries
 from tally_verifier.errors import InvalidArchiveError
 from tally_verifier.messages import Entry, PublishedResult
 from tally_verifier.verify import verify_archive
+from unit_cases import UNIT_CASES
 from vectors import SAMPLE_DIRECTORY
 
 COMPLETED_PATH = SAMPLE_DIRECTORY / "completed.archive"
 COMPLETED = COMPLETED_PATH.read_bytes()
 for_each_case = pytest.mark.parametrize(
-    "case", CASES + PUBLIC_CASES + CHECK_CASES + SHARD_CASES, ids=lambda case: case.edit.__name__
+    "case",
+    CASES + PUBLIC_CASES + CHECK_CASES + SHARD_CASES + UNIT_CASES,
+    ids=lambda case: case.edit.__name__,
 )
 
 
@@ -85,6 +88,14 @@ def test_shards_give_the_same_curves(name, tmp_path):
     assert run_verifier(path, "--require-checkpoint", "--output", tmp_path) == 0
     assert (tmp_path / "curves.csv").read_bytes() == (SAMPLE_DIRECTORY / "curves.csv").read_bytes()
     assert Sample(name).encode() == path.read_bytes()
+
+
+@pytest.mark.parametrize("name", ["units", "units-public"])
+def test_supply_counts_units_and_min_bids_counts_carriers(name, tmp_path):
+    path = SAMPLE_DIRECTORY / f"{name}.archive"
+    assert run_verifier(path, "--require-checkpoint", "--output", tmp_path) == 0
+    rows = (tmp_path / "results.csv").read_text().splitlines()
+    assert (rows[1], rows[3]) == ("L0,cleared,5,2,1062.50,5", "L2,withheld,2,2,,")
 
 
 def test_withdrawn_lanes_have_no_curve(tmp_path):

@@ -4,7 +4,7 @@ use std::io::Read;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rayon::ThreadPool;
-use tally_crypto::bid::{BidInput, LaneTotal, verify_bids};
+use tally_crypto::bid::{LaneTotal, verify_bids};
 use tally_crypto::threshold::EncodedTotal;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::{ClosedSet, ClosedSetBuilder, Digest, ItemKind, LaneIndex, VerifiedRound};
@@ -39,15 +39,16 @@ pub(crate) struct SummedSet {
 
 impl SummedSet {
     /// Returns the total of a lane in [`ClosedSet::chunks`].
-    pub(crate) fn encode_total(&self, lane: LaneIndex) -> EncodedTotal {
+    pub(crate) fn encode_total(&self, round: &VerifiedRound, lane: LaneIndex) -> EncodedTotal {
         let ciphertext = self
             .totals
             .lock_lane(lane)
             .as_ref()
             .map(LaneTotal::to_bytes);
+        let carrier_count = self.closed_set.lanes[lane.0 as usize].bid_count;
         EncodedTotal {
             ciphertext: ciphertext.unwrap_or_default(),
-            bid_count: self.closed_set.lanes[lane.0 as usize].bid_count,
+            bid_count: round.manifest().count_units(lane, carrier_count),
         }
     }
 }
@@ -123,25 +124,20 @@ fn verify_batch(
     batch: &[ArchivedSubmission],
 ) -> Result<VerifiedBatch, Finding> {
     let items = authenticate_batch(round, batch)?;
-    let inputs = items.iter().map(|item| BidInput {
-        context: round.get_bid_context(item.carrier_key, item.lane),
-        bytes: item.bytes,
-        hints: &[],
-    });
-    let verified = verify_bids(
-        round.encryption_key(),
-        &inputs.collect::<Vec<_>>(),
-        &mut rand::rng(),
-    );
-    let mut bids = Vec::with_capacity(items.len());
-    for (index, item) in items.iter().enumerate() {
-        verified
-            .get_verdict(index)
-            .map_err(|error| item.report(round, error))?;
+    let mut inputs = Vec::with_capacity(items.len());
+    let ranges = Vec::from_iter(items.iter().map(|item| {
+        round.push_bid_inputs(&mut inputs, (item.carrier_key, item.lane), item.bytes, &[])
+    }));
+    let verified = verify_bids(round.encryption_key(), &inputs, &mut rand::rng());
+    let (mut bids, mut units) = (Vec::with_capacity(items.len()), Vec::new());
+    for (item, indices) in items.iter().zip(ranges) {
+        (verified.get_joint_verdict(indices.clone())).map_err(|error| item.report(round, error))?;
         let mut total = totals.lock_lane(item.lane);
-        total
-            .get_or_insert_with(|| LaneTotal::new(round.layout()))
-            .add_verified(&verified, index);
+        let total = total.get_or_insert_with(|| LaneTotal::new(round.layout()));
+        for (index, unit) in indices.zip(0..) {
+            total.add_verified(&verified, index);
+            units.push((item.carrier, item.lane, unit));
+        }
         bids.push(CountedBid {
             carrier: item.carrier,
             lane: item.lane,
@@ -149,7 +145,7 @@ fn verify_batch(
         });
     }
     Ok(VerifiedBatch {
-        folded: fold_batch(round, clearing_steps, &bids, &verified)?,
+        folded: fold_batch(round, clearing_steps, &units, &verified)?,
         ciphertexts: round.hash_ciphertexts(items.iter().map(|item| item.bytes)),
         bids,
     })

@@ -1,12 +1,11 @@
 //! The declarations (section 6), checked against bids that were folded when they were read.
 
 use std::io::Read;
+use std::ops::Range;
 
 use rayon::ThreadPool;
 use tally_crypto::bid::VerifiedBids;
-use tally_crypto::bid::award::{
-    Ciphertext, DeclarationInput, fold_verified_bids, get_declared_ciphertext, verify_declarations,
-};
+use tally_crypto::bid::award::{Ciphertext, fold_verified_bids, verify_declarations};
 use tally_protocol::{
     CarrierIndex, Claim, Declarations, LaneIndex, PublishedResult, VerifiedRound, derive_blinding,
 };
@@ -14,9 +13,11 @@ use tally_protocol::{
 use crate::claims::take_claims;
 use crate::reader::EntryReader;
 use crate::submissions::SignedItem;
-use crate::{AuditError, CountedBid, CountedBids, Finding};
+use crate::{AuditError, CountedBids, Finding};
 
-pub(crate) type FoldedBid = ((CarrierIndex, LaneIndex), Ciphertext);
+/// A carrier, a lane and the index of a unit.
+pub(crate) type Unit = (CarrierIndex, LaneIndex, u8);
+pub(crate) type FoldedBid = (Unit, Ciphertext);
 
 fn report_wrong_steps() -> Finding {
     let cause = "the clearing steps before the bids are not those of the result".to_owned();
@@ -27,16 +28,13 @@ fn report_wrong_steps() -> Finding {
 pub(crate) fn fold_batch(
     round: &VerifiedRound,
     clearing_steps: &[Option<u16>],
-    bids: &[CountedBid],
+    bids: &[Unit],
     verified: &VerifiedBids,
 ) -> Result<Vec<FoldedBid>, Finding> {
-    let get_step =
-        |index: usize| Some((index, (*clearing_steps.get(bids[index].lane.0 as usize)?)?));
+    let get_step = |index: usize| Some((index, (*clearing_steps.get(bids[index].1.0 as usize)?)?));
     let steps: Vec<_> = (0..bids.len()).filter_map(get_step).collect();
     let folded = fold_verified_bids(round.encryption_key(), verified, &steps);
-    let slots = steps
-        .iter()
-        .map(|&(index, _)| (bids[index].carrier, bids[index].lane));
+    let slots = steps.iter().map(|&(index, _)| bids[index]);
     Ok(slots
         .zip(folded.map_err(|_| report_wrong_steps())?)
         .collect())
@@ -87,8 +85,9 @@ impl FoldedBids {
                 result,
                 derive_blinding(round, bids.iter().map(|bid| bid.id)),
                 bids.iter().map(|bid| (bid.lane, bid.carrier)),
-                (claims.iter().zip(answers))
-                    .map(|(claim, answer)| (claim.lane, claim.carrier, answer)),
+                (claims.iter().zip(answers)).flat_map(|(&Claim { lane, carrier }, answers)| {
+                    (answers.into_iter()).map(move |answer| (lane, carrier, answer))
+                }),
             )
         });
         Ok((claims, declarations))
@@ -99,8 +98,8 @@ impl FoldedBids {
         round: &VerifiedRound,
         result: &PublishedResult,
         items: &[SignedItem<'_>],
-    ) -> Result<Vec<Ciphertext>, Finding> {
-        let mut inputs = Vec::with_capacity(items.len());
+    ) -> Result<Vec<Box<[Ciphertext]>>, Finding> {
+        let (mut inputs, mut ranges) = (Vec::with_capacity(items.len()), Vec::new());
         for item in items {
             if self.clearing_steps.is_none() {
                 return Err(item.report(round, "no clearing steps precede the archive's bids"));
@@ -109,23 +108,24 @@ impl FoldedBids {
                 return Err(item.report(round, "the lane has no clearing price"));
             };
             let Ok(index) =
-                (self.bids).binary_search_by_key(&(item.carrier, item.lane), |bid| bid.0)
+                (self.bids).binary_search_by_key(&(item.carrier, item.lane, 0), |bid| bid.0)
             else {
                 return Err(item.report(round, "the carrier has no counted bid on this lane"));
             };
-            inputs.push(DeclarationInput {
-                context: round.get_claim_context(item.carrier_key, item.lane),
+            ranges.push(round.push_declaration_inputs(
+                &mut inputs,
+                (item.carrier_key, item.lane),
+                item.bytes,
                 clearing_step,
-                folded_bid: self.bids[index].1,
-                bytes: item.bytes,
-            });
+                self.bids[index..].iter().map(|bid| bid.1),
+            ));
         }
         let verdicts = verify_declarations(round.award_key(), &inputs, &mut rand::rng());
-        let mut answers = Vec::with_capacity(items.len());
-        for (item, verdict) in items.iter().zip(verdicts) {
-            verdict.map_err(|error| item.report(round, error))?;
-            answers.extend(get_declared_ciphertext(item.bytes));
-        }
-        Ok(answers)
+        let get_answers = |(item, indices): (&SignedItem<'_>, Range<usize>)| {
+            (verdicts[indices].iter().try_for_each(|verdict| *verdict))
+                .map_err(|error| item.report(round, error))?;
+            Ok(round.list_answers(item.bytes).collect())
+        };
+        items.iter().zip(ranges).map(get_answers).collect()
     }
 }

@@ -244,7 +244,10 @@ fn decrypt_chunk(
             share_sets.push((record.signer.0, &shares[..]));
         }
     }
-    let totals: Vec<_> = lanes.iter().map(|lane| set.encode_total(*lane)).collect();
+    let totals: Vec<_> = lanes
+        .iter()
+        .map(|lane| set.encode_total(round, *lane))
+        .collect();
     let context = set.closed_set.get_share_context(chunk);
     decrypt_totals(keys, decoder, &context, &totals, &share_sets).map_err(|error| match error {
         ThresholdError::InvalidShares { nodes } if nodes.len() == 1 => {

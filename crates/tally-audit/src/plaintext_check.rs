@@ -95,7 +95,7 @@ fn fold_chunk(
         _ => return Err(report("names another chunk")),
     };
     let lanes = set.closed_set.chunks[index].iter();
-    let totals: Vec<_> = lanes.map(|lane| set.encode_total(*lane)).collect();
+    let totals: Vec<_> = lanes.map(|lane| set.encode_total(round, *lane)).collect();
     let context = set.closed_set.get_share_context(chunk);
     let totals = WeightedTotals::new(keys, &context, &totals, &weight_seed.0);
     let fold = |plaintext| FoldedChunk::new(decoder, &totals?, &plaintext);

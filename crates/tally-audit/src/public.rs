@@ -87,7 +87,7 @@ fn add_ciphertexts(
     lane: LaneIndex,
     ciphertexts: &[u8],
 ) -> Result<Vec<Digest>, Finding> {
-    let (length, size) = (ciphertexts.len(), round.layout().ciphertext_size());
+    let (length, size) = (ciphertexts.len(), round.get_ciphertexts_size(lane));
     if round.manifest().get_lane(lane).is_none() {
         return Err(report_lane(round, lane, "the round has no such lane"));
     } else if length == 0 || !length.is_multiple_of(size) {
@@ -98,7 +98,7 @@ fn add_ciphertexts(
     let mut sum = LaneTotal::new(round.layout());
     let report = |_| report_lane(round, lane, "a ciphertext has an invalid point");
     (ciphertexts
-        .chunks(size)
+        .chunks(round.layout().ciphertext_size())
         .try_for_each(|each| sum.add_encoded(each)))
     .map_err(report)?;
     let sum = sum.to_cache_bytes();
@@ -106,5 +106,5 @@ fn add_ciphertexts(
         .get_or_insert_with(|| LaneTotal::new(round.layout()))
         .add_cache_bytes(&sum)
         .map_err(report)?;
-    Ok(round.hash_ciphertexts(ciphertexts.chunks(size)))
+    Ok(round.hash_ciphertext_run(lane, ciphertexts))
 }

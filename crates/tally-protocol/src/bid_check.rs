@@ -1,9 +1,10 @@
 //! The verdict on a bid that follows from its bytes alone, which every party reaches alike.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidError, BidInput, VerifiedBids, WeightSize, verify_bids_with_weights};
+use tally_crypto::bid::{BidError, VerifiedBids, WeightSize, verify_bids_with_weights};
 
 use crate::{Item, PublicKey, Reason, VerifiedRound};
 
@@ -21,14 +22,14 @@ impl From<BidError> for Reason {
 pub struct ValidBid {
     /// The decompressed bids of that check.
     pub bids: Arc<VerifiedBids>,
-    /// Its index in `bids`.
-    pub index: usize,
+    /// The index of each of its units in `bids`.
+    pub indices: Range<usize>,
 }
 
 impl ValidBid {
-    /// Returns the bid's decompression hints.
+    /// Returns the decompression hints of the first unit.
     pub fn get_hints(&self) -> &[u8] {
-        self.bids.get_hints(self.index).unwrap_or_default()
+        self.bids.get_hints(self.indices.start).unwrap_or_default()
     }
 }
 
@@ -61,33 +62,18 @@ impl VerifiedRound {
         weight_size: WeightSize,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Vec<Result<ValidBid, Reason>> {
-        let has_lane = |item: &Item| self.manifest().get_lane(item.lane).is_some();
-        let inputs: Vec<_> = (bids.iter().filter(|(_, item)| has_lane(item)))
-            .map(|(carrier, item)| BidInput {
-                context: self.get_bid_context(carrier, item.lane),
-                bytes: &item.bytes,
-                hints: &[],
-            })
-            .collect();
-        let verified = Arc::new(verify_bids_with_weights(
-            self.encryption_key(),
-            &inputs,
-            weight_size,
-            rng,
-        ));
-        let mut input_count = 0;
-        let get_verdict = |(_, item): &(_, &Item)| {
-            if !has_lane(item) {
-                return Err(Reason::UnknownLane);
-            }
-            let index = input_count;
-            input_count += 1;
-            verified.get_verdict(index)?;
-            Ok(ValidBid {
-                bids: verified.clone(),
-                index,
-            })
+        let mut inputs = Vec::with_capacity(bids.len());
+        let ranges = Vec::from_iter(bids.iter().map(|(carrier, item)| {
+            (self.manifest().get_lane(item.lane)).ok_or(Reason::UnknownLane)?;
+            Ok(self.push_bid_inputs(&mut inputs, (carrier, item.lane), &item.bytes, &[]))
+        }));
+        let key = self.encryption_key();
+        let verified = Arc::new(verify_bids_with_weights(key, &inputs, weight_size, rng));
+        let get_verdict = |indices: Result<Range<usize>, Reason>| {
+            let (bids, indices) = (verified.clone(), indices?);
+            bids.get_joint_verdict(indices.clone())?;
+            Ok(ValidBid { bids, indices })
         };
-        bids.iter().map(get_verdict).collect()
+        ranges.into_iter().map(get_verdict).collect()
     }
 }

@@ -20,20 +20,28 @@ use crate::{
 /// The accepted bids of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneSet {
-    /// The number of bids.
+    /// The number of carriers that bid, whatever their units.
     pub bid_count: u32,
     /// Binds their ids in log order, and from version 3 on their ciphertexts.
     pub digest: Digest,
 }
 
 impl VerifiedRound {
-    /// Returns the digest of the ciphertext with which each of `bids` starts.
+    /// Returns the digest of the ciphertexts in each of the accepted items `bids`.
     pub fn hash_ciphertexts<'a>(&self, bids: impl IntoIterator<Item = &'a [u8]>) -> Vec<Digest> {
-        let size = self.layout().ciphertext_size();
-        let ciphertexts = bids.into_iter().map(|bid| bid.get(..size).unwrap_or(bid));
-        hash_many("tally v3 ciphertext", &Vec::from_iter(ciphertexts))
+        let ciphertexts = bids.into_iter().map(|bid| self.extract_ciphertexts(bid));
+        hash_many(CIPHERTEXT_DOMAIN, &Vec::from_iter(ciphertexts))
+    }
+
+    /// Does the same for items on `lane`, given the concatenation of their
+    /// [ciphertexts](Self::extract_ciphertexts).
+    pub fn hash_ciphertext_run(&self, lane: LaneIndex, ciphertexts: &[u8]) -> Vec<Digest> {
+        let items = ciphertexts.chunks(self.get_ciphertexts_size(lane));
+        hash_many(CIPHERTEXT_DOMAIN, &Vec::from_iter(items))
     }
 }
+
+const CIPHERTEXT_DOMAIN: &str = "tally v3 ciphertext";
 
 /// The accepted bids of one lane in one shard.
 #[derive(Clone, Debug, Default)]

@@ -41,6 +41,7 @@ pub mod rows;
 mod shard;
 mod signature;
 mod submission;
+mod units;
 mod withdrawal;
 
 pub use award::{
@@ -90,4 +91,5 @@ pub use round_status::{RoundStatus, StatusCertificate};
 pub use shard::{Decision, Directive, ShardIndex};
 pub use signature::{PublicKey, Signature, SignatureCache, SigningKey};
 pub use submission::{Item, ItemKind, Submission, SubmissionError, SubmissionHeader};
+pub use units::MaxUnits;
 pub use withdrawal::is_valid_withdrawal;

@@ -177,7 +177,7 @@ impl LaneStatus {
 pub struct LaneResult {
     /// The bids that were counted.
     pub bids: LaneSet,
-    /// The number of carriers that say yes at each step. It is empty unless the lane is decrypted.
+    /// The number of units that say yes at each step. It is empty unless the lane is decrypted.
     pub supply: Vec<u32>,
     /// The lowest step at which supply meets demand.
     pub clearing_step: Option<u16>,

@@ -163,6 +163,7 @@ pub struct VerifiedRound {
     encryption_key: EncryptionKey,
     award_key: AwardKey,
     shard_committees: Vec<Committee>,
+    max_bid_count: u32,
     /// The only shard whose carriers are known, and the number of shards.
     shard: Option<(ShardIndex, NonZeroU8)>,
 }
@@ -192,6 +193,9 @@ impl VerifiedRound {
             committee: committee.clone(),
             digest,
             shard_committees,
+            max_bid_count: (manifest.lanes.iter())
+                .map(|lane| u32::from(lane.max_units.get()))
+                .sum(),
             encryption_key,
             award_key,
             shard: None,
@@ -217,6 +221,11 @@ impl VerifiedRound {
     /// The committee.
     pub fn committee(&self) -> &Committee {
         &self.committee
+    }
+
+    /// The most bids of one carrier that can count: the sum of every lane's `max_units`.
+    pub fn max_bid_count(&self) -> u32 {
+        self.max_bid_count
     }
 
     /// The number of shards.

@@ -7,10 +7,10 @@ from dataclasses import dataclass
 
 from ..crypto.bids import Ciphertext, verify_bid
 from ..crypto.decryption import Total
-from ..digests import build_lane_sets, hash_bid_ids, hash_ciphertext
+from ..digests import build_lane_sets, derive_unit_context, hash_bid_ids, hash_ciphertext
 from ..errors import attribute_errors, require
 from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, TermsV3
-from ..round import VerifiedRound
+from ..round import VerifiedRound, split_units
 from .submissions import AcceptedItem, check_submissions
 
 
@@ -29,9 +29,13 @@ class CountedBids:
 def check_bids(round_: VerifiedRound, submissions: list[ArchivedSubmission]) -> CountedBids:
     bids: dict[tuple[int, int], AcceptedItem] = {}
     lanes: list[list[AcceptedItem]] = [[] for _ in round_.manifest.lanes]
+    bid_size, size = round_.layout.bid_size, round_.layout.ciphertext_size
     for bid in check_submissions(round_, submissions):
         with attribute_errors("4.2", bid.description):
-            verify_bid(round_.bid_keys, bid.context, bid.data)
+            length, expected = len(bid.data), round_.get_max_units(bid.lane) * bid_size
+            require(length == expected, f"the length is {length} bytes, expected {expected}")
+            for unit, data in enumerate(split_units(bid.data, bid_size)):
+                verify_bid(round_.bid_keys, derive_unit_context(bid.context, unit), data)
         with attribute_errors("4.3", bid.description):
             require((bid.lane, bid.carrier) not in bids, "it is the carrier's second bid")
         bids[bid.lane, bid.carrier] = bid
@@ -41,14 +45,17 @@ def check_bids(round_: VerifiedRound, submissions: list[ArchivedSubmission]) -> 
         hash_bid_ids([[bid.id for bid in lane if bid.shard == shard] for shard in shards])
         for lane in lanes
     ]
-    ciphertexts = [[bid.data[: round_.layout.ciphertext_size] for bid in lane] for lane in lanes]
+    ciphertexts = [
+        [b"".join(each[:size] for each in split_units(bid.data, bid_size)) for bid in lane]
+        for lane in lanes
+    ]
     return CountedBids(bids, *_add_lanes(round_, id_digests, ciphertexts))
 
 
 def check_ciphertexts(
     round_: VerifiedRound, id_digests: IdDigests, entries: list[Ciphertexts]
 ) -> CountedBids:
-    lane_count, size = len(round_.manifest.lanes), round_.layout.ciphertext_size
+    lane_count = len(round_.manifest.lanes)
     with attribute_errors("10.1", "id digests"):
         require(isinstance(round_.manifest, TermsV3), "the round has no public archive")
         count = len(id_digests.digests)
@@ -59,8 +66,9 @@ def check_ciphertexts(
         length = len(entry.data)
         with attribute_errors("10.2", f"ciphertexts of the lane with index {entry.lane}"):
             require(entry.lane < lane_count, "the round has no such lane")
+            size = round_.get_max_units(entry.lane) * round_.layout.ciphertext_size
             require(length > 0 and length % size == 0, f"{length} bytes, expected {size} each")
-        ciphertexts = [entry.data[start : start + size] for start in range(0, length, size)]
+        ciphertexts = split_units(entry.data, size)
         lanes[entry.lane] += ciphertexts
         sort_keys += [(entry.lane, hash_ciphertext(each)) for each in ciphertexts]
     for previous, current in itertools.pairwise(sort_keys):
@@ -76,7 +84,8 @@ def _add_lanes(
     totals = {}
     for lane, ciphertexts in enumerate(lanes):
         with attribute_errors("10.2", round_.describe_lane(lane)):
-            summands = [Ciphertext.decode_prefix(round_.layout, each) for each in ciphertexts]
+            units = split_units(b"".join(ciphertexts), round_.layout.ciphertext_size)
+            summands = [Ciphertext.decode_prefix(round_.layout, each) for each in units]
         if summands:
             totals[lane] = Total(len(summands), functools.reduce(operator.add, summands))
     return build_lane_sets(round_.manifest, id_digests, lanes), totals

@@ -19,7 +19,7 @@ from ..messages import (
     PublishedResult,
     Terms,
 )
-from ..round import VerifiedRound
+from ..round import VerifiedRound, split_units
 from .bids import CountedBids
 from .claims import list_claimed_bids
 from .structure import Archive
@@ -43,61 +43,68 @@ def check_declarations(
     counted: CountedBids,
     archive: Archive,
     result: PublishedResult,
-) -> dict[Claim, Ciphertext]:
-    """Return the declared ciphertext of each declaration."""
+) -> dict[Claim, list[Ciphertext]]:
+    """Return the declared ciphertext of each unit of each claim."""
     keys = AwardKeys(round_.bid_keys, manifest.award_rule, manifest.award_key)
     answers = {}
-    for item, bid, clearing_step in list_claimed_bids(round_, counted, result, archive.claims):
+    for item, bids, clearing_step in list_claimed_bids(round_, counted, result, archive.claims):
+        units = split_units(bids, round_.layout.bid_size)
         with attribute_errors("6.3", item.description):
-            answer = verify_declaration(keys, item.context, bid, clearing_step, item.data)
-        answers[Claim(item.lane, item.carrier)] = answer
+            size, remainder = divmod(len(item.data), len(units))
+            require(size > 0 and remainder == 0, f"its length does not fit {len(units)} units")
+            answers[Claim(item.lane, item.carrier)] = [
+                verify_declaration(keys, item.context, bid, clearing_step, declaration)
+                for bid, declaration in zip(units, split_units(item.data, size), strict=True)
+            ]
     return answers
 
 
-def rank_declarers(
-    manifest: DeclaredManifest, seed: bytes, answers: dict[Claim, Ciphertext]
-) -> list[Claim]:
-    """awards.md 6.2: the declarers, by lane and then by rank."""
-    ranks = {}
+def rank_answers(
+    manifest: DeclaredManifest, seed: bytes, answers: dict[Claim, list[Ciphertext]]
+) -> list[tuple[Claim, Ciphertext]]:
+    """awards.md 6.2: the answers, by lane and then by rank."""
+    ranked = []
     use_counts: Counter[tuple[int, bytes]] = Counter()
     for claim in sorted(answers):
-        if isinstance(manifest, ManifestV2):
-            ranks[claim] = compute_award_rank(seed, claim)
-            continue
-        point = answers[claim].ephemeral.encoding
-        lane, use_count = encode(claim.lane, U32), encode(use_counts[claim.lane, point], U32)
-        ranks[claim] = compute_hash("tally v3 award draw", seed, lane, point, use_count)
-        use_counts[claim.lane, point] += 1
-    return sorted(answers, key=lambda claim: (claim.lane, ranks[claim]))
+        for answer in sorted(answers[claim], key=Ciphertext.encode):
+            point = answer.ephemeral.encoding
+            lane, use_count = encode(claim.lane, U32), encode(use_counts[claim.lane, point], U32)
+            use_counts[claim.lane, point] += 1
+            if isinstance(manifest, ManifestV2):
+                key = compute_award_rank(seed, claim)
+            else:
+                key = compute_hash("tally v3 award draw", seed, lane, point, use_count)
+            ranked.append(((claim.lane, key), (claim, answer)))
+    return [entry for _, entry in sorted(ranked, key=operator.itemgetter(0))]
 
 
 def summarize_declarations(
     manifest: DeclaredManifest,
     counted: CountedBids,
     result: PublishedResult,
-    answers: dict[Claim, Ciphertext],
+    answers: dict[Claim, list[Ciphertext]],
 ) -> DeclarationSummary:
     """awards.md 6.2 to 6.4."""
     bidders: dict[int, list[Claim]] = defaultdict(list)
     for lane, carrier in sorted(counted.bids):
         if result.lanes[lane].clearing_step is not None:
             bidders[lane].append(Claim(lane, carrier))
-    ranked: dict[int, list[Claim]] = defaultdict(list)
-    for claim in rank_declarers(manifest, result.certificate.statement.seed, answers):
-        ranked[claim.lane].append(claim)
+    ranked: dict[int, list[tuple[Claim, Ciphertext]]] = defaultdict(list)
+    for claim, ciphertext in rank_answers(manifest, result.certificate.statement.seed, answers):
+        ranked[claim.lane].append((claim, ciphertext))
     lane_digests, totals = [], []
     standings: dict[int, list[bytes]] = defaultdict(list)
     for lane in range(len(manifest.lanes)):
         declarers = ranked[lane]
-        ciphertexts = [Ciphertext(IDENTITY, [IDENTITY]), *(answers[each] for each in declarers)]
+        ciphertexts = [Ciphertext(IDENTITY, [IDENTITY]), *(each for _, each in declarers)]
         sums = [each.encode() for each in itertools.accumulate(ciphertexts)]
-        count = encode(len(declarers), U32)
+        count = encode(len({claim for claim, _ in declarers}), U32)
         totals.append(count + sums[-1])
         step = result.lanes[lane].clearing_step
         supply = encode(0 if step is None else result.lanes[lane].supply[step], U32)
         entries = []
-        for rank, declarer in enumerate(declarers):
-            answer = answers[declarer].encode()
+        for rank, (declarer, ciphertext) in enumerate(declarers):
+            answer = ciphertext.encode()
             entries.append(encode(declarer.carrier, U32) + answer)
             position = encode(lane, U32) + encode(rank, U32) + count + supply
             standings[declarer.carrier].append(position + answer + sums[rank] + sums[-1])

@@ -45,7 +45,7 @@ def check_result(
             )
     closed_set = hash_closed_set(round_.digest, counted.lane_sets, sorted(withdrawn_lanes))
     min_bids = round_.manifest.min_bids
-    lanes = sorted(lane for lane, total in counted.totals.items() if total.bid_count >= min_bids)
+    lanes = [lane for lane, each in enumerate(counted.lane_sets) if each.bid_count >= min_bids]
     lanes = [lane for lane in lanes if lane not in withdrawn_lanes]
     totals = [counted.totals[lane] for lane in lanes]
     chunks = [totals[i : i + CHUNK_SIZE] for i in range(0, max(len(lanes), 1), CHUNK_SIZE)]
@@ -187,7 +187,8 @@ def _verify_lane_result(
     )
     if plaintext is not None:
         histogram = [current - previous for previous, current in itertools.pairwise([0, *supply])]
-        verify_histogram(round_.layout, histogram, result.bids.bid_count, plaintext)
+        unit_count = result.bids.bid_count * round_.get_max_units(lane)
+        verify_histogram(round_.layout, histogram, unit_count, plaintext)
     demand = round_.manifest.lanes[lane].demand
     expected_step = next((step for step, count in enumerate(supply) if count >= demand), None)
     require(

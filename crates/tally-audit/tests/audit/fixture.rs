@@ -7,7 +7,7 @@ use curve25519_dalek::Scalar;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_audit::{AuditError, Finding, Report, audit_archive};
-use tally_crypto::bid::award::{get_declared_ciphertext, prove_declaration};
+use tally_crypto::bid::award::prove_declaration;
 use tally_crypto::bid::{BidSecret, Decoder, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::{
     Dealing, EncodedTotal, KeyShare, PublicKeySet, TransportSecret, create_dealing,
@@ -168,7 +168,7 @@ pub struct Fixture {
     pub keys: PublicKeySet,
     pub key_shares: Vec<KeyShare>,
     pub rng: ChaCha20Rng,
-    pub encrypted_bids: Vec<(u8, Item, BidSecret)>,
+    pub encrypted_bids: Vec<(u8, Item, Vec<BidSecret>)>,
     pub certified: Option<CertifiedRound>,
     pub records: Vec<Entry>,
     pub clearing_steps: Option<Vec<Option<u16>>>,
@@ -244,6 +244,15 @@ impl Fixture {
             shard_count: SHARD_COUNT,
             ..create_manifest(4, Format::CURRENT)
         })
+    }
+
+    /// Opens a round with 4 lanes, whose `max_units` are 3, 1, 4 and 2.
+    pub fn open_round_with_units() -> Self {
+        let mut manifest = create_manifest(4, Format::CURRENT);
+        for (lane, count) in manifest.lanes.iter_mut().zip([3, 1, 4, 2]) {
+            lane.max_units = MaxUnits::new(count).expect("the count is within the limit");
+        }
+        Self::open_manifest(manifest)
     }
 
     fn open_manifest(manifest: Manifest) -> Self {
@@ -431,8 +440,8 @@ impl Fixture {
         carriers.sort_by_key(|carrier| self.get_shard(*carrier));
         for carrier in carriers {
             let item = self.create_claim(carrier, 0, 5);
-            let answer = get_declared_ciphertext(&item.bytes).expect("it is a declaration");
-            answers.push((item.lane, CarrierIndex(carrier.into()), answer));
+            let declared = self.round.list_answers(&item.bytes);
+            answers.extend(declared.map(|each| (item.lane, CarrierIndex(carrier.into()), each)));
             self.claims.push(sign_item(carrier, ItemKind::Claim, item));
         }
         let result = self.get_result().clone();
@@ -542,26 +551,25 @@ impl Fixture {
         self
     }
 
-    pub fn encrypt_bid(&mut self, (carrier, lane, step): PlainBid) -> (Item, BidSecret) {
-        let lane = LaneIndex(lane);
-        let context = self
-            .round
-            .get_bid_context(&get_carrier_key(carrier).public_key(), lane);
-        let (bytes, secret) = encrypt_bid(
-            self.round.encryption_key(),
-            &get_carrier_key(carrier).derive_root_secret(),
-            &context,
-            step,
-            &mut self.rng,
-        )
-        .expect("the step is on the grid");
-        (
-            Item {
-                lane,
-                bytes: bytes.into(),
-            },
-            secret,
-        )
+    /// On a lane with units, carrier `c` offers up to `c + 1`: two at `step`, and any further 3 steps above.
+    pub fn encrypt_bid(&mut self, (carrier, lane, step): PlainBid) -> (Item, Vec<BidSecret>) {
+        let (lane, key) = (LaneIndex(lane), get_carrier_key(carrier));
+        let encrypt_unit = |(context, unit): (_, u16)| {
+            let step = (step.filter(|_| unit <= carrier.into())).map(|step| step + unit / 2 * 3);
+            let root = key.derive_root_secret();
+            encrypt_bid(
+                self.round.encryption_key(),
+                &root,
+                &context,
+                step,
+                &mut self.rng,
+            )
+            .expect("the step is on the grid")
+        };
+        let contexts = self.round.list_bid_contexts(&key.public_key(), lane);
+        let (bids, secrets): (Vec<_>, _) = contexts.zip(0..).map(encrypt_unit).unzip();
+        let bytes = bids.concat().into();
+        (Item { lane, bytes }, secrets)
     }
 
     /// Declares the answer of the carrier's latest bid on `lane` at `step`.
@@ -571,30 +579,31 @@ impl Fixture {
             .encrypted_bids
             .iter()
             .rfind(|bid| bid.0 == carrier && bid.1.lane == lane);
-        let (_, _, secret) = bid.expect("the carrier has a bid on the lane");
+        let (_, _, secrets) = bid.expect("the carrier has a bid on the lane");
         let context = self
             .round
             .get_claim_context(&get_carrier_key(carrier).public_key(), lane);
-        let bytes = prove_declaration(
-            self.round.award_key(),
-            &context,
-            secret,
-            step,
-            &mut self.rng,
-        );
-        Item {
-            lane,
-            bytes: bytes.expect("the step is on the grid").into(),
-        }
+        let declarations = secrets.iter().map(|secret| {
+            prove_declaration(
+                self.round.award_key(),
+                &context,
+                secret,
+                step,
+                &mut self.rng,
+            )
+            .expect("the step is on the grid")
+        });
+        let bytes = Vec::from_iter(declarations).concat().into();
+        Item { lane, bytes }
     }
 
     pub fn add_lane_bids(&self, lane: LaneIndex) -> EncodedTotal {
         let (mut total, mut bid_count) = (LaneTotal::new(self.round.layout()), 0);
-        for (_, item, _) in self.encrypted_bids.iter().filter(|bid| bid.1.lane == lane) {
+        for (_, item, secrets) in self.encrypted_bids.iter().filter(|bid| bid.1.lane == lane) {
             total
                 .add_encoded(&item.bytes)
                 .expect("the bid is well-formed");
-            bid_count += 1;
+            bid_count += secrets.len() as u32;
         }
         EncodedTotal {
             ciphertext: total.to_bytes(),

@@ -13,5 +13,6 @@ mod records;
 mod reference;
 mod results;
 mod shards;
+mod units;
 mod valid;
 mod withdrawals;

@@ -9,14 +9,14 @@ use crate::fixture::*;
 
 /// Returns the entry with the sorted `ciphertexts` of `lane`.
 pub fn create_entry(fixture: &Fixture, lane: u32, mut ciphertexts: Vec<Vec<u8>>) -> Entry {
-    ciphertexts.sort_by_key(|each| fixture.round.hash_ciphertexts([&each[..]]));
+    ciphertexts.sort_by_key(|each| fixture.round.hash_ciphertext_run(LaneIndex(lane), each));
     Entry::Ciphertexts(LaneIndex(lane), ciphertexts.concat())
 }
 
 pub fn list_ciphertexts(fixture: &Fixture, lane: u32) -> Vec<Vec<u8>> {
     let items = fixture.encrypted_bids.iter().map(|(_, item, _)| item);
     (items.filter(|item| item.lane.0 == lane))
-        .map(|item| item.bytes[..fixture.round.layout().ciphertext_size()].to_vec())
+        .map(|item| fixture.round.extract_ciphertexts(&item.bytes).to_vec())
         .collect()
 }
 

@@ -234,12 +234,17 @@ fn committed_archives_pass() {
     let archive = load_file("public.archive", &public.encode_archive());
     assert!(audit_bytes(&committee, &archive).unwrap().is_public());
 
-    let sharded = Fixture::finish_round(Fixture::open_sharded_round());
-    let archive = load_file("sharded.archive", &sharded.encode_archive());
-    assert_eq!(audit_bytes(&committee, &archive).unwrap().count_bids(), 10);
-    let public = crate::public::convert_to_public(sharded);
-    let archive = load_file("sharded-public.archive", &public.encode_archive());
-    assert!(audit_bytes(&committee, &archive).unwrap().is_public());
+    for (name, open) in [
+        ("sharded", Fixture::open_sharded_round()),
+        ("units", Fixture::open_round_with_units()),
+    ] {
+        let full = Fixture::finish_round(open);
+        let archive = load_file(&format!("{name}.archive"), &full.encode_archive());
+        assert_eq!(audit_bytes(&committee, &archive).unwrap().count_bids(), 10);
+        let public = crate::public::convert_to_public(full).encode_archive();
+        let archive = load_file(&format!("{name}-public.archive"), &public);
+        assert!(audit_bytes(&committee, &archive).unwrap().is_public());
+    }
 
     let archive = load_file(
         "completed.archive",

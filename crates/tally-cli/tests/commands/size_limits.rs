@@ -96,8 +96,10 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
         let declarations = Arc::make_mut(&mut published.declarations);
         let declarers = &mut declarations.lanes[0].declarers;
         declarers.resize(2_000_000, declarers[0]);
-        let document = Document::new(client.committee(), round.id(), "declarations")
-            .with_source_size(PublishedDeclarations::get_max_size(&summaries));
+        let document =
+            Document::new(client.committee(), round.id(), "declarations").with_source_size(
+                PublishedDeclarations::get_max_size(round.manifest(), &summaries),
+            );
         let request = Request {
             node: NodeId(1),
             call: Call::Document(document),

@@ -126,7 +126,10 @@ impl Client {
     /// Returns the bound on the size of the declarations that follows from the certified result.
     async fn get_declarations_size(&self, round: &VerifiedRound) -> Result<u64, ClientError> {
         let summaries = self.get_lane_summaries(round).await?;
-        Ok(PublishedDeclarations::get_max_size(&summaries))
+        Ok(PublishedDeclarations::get_max_size(
+            round.manifest(),
+            &summaries,
+        ))
     }
 
     /// Returns the certified declarations of an ended round.

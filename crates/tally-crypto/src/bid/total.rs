@@ -41,18 +41,20 @@ impl LaneTotal {
         self.points.add_each(&ciphertext);
     }
 
-    /// Adds a bid that was verified earlier, given whole or as its ciphertext alone. The proof is
-    /// not checked. An error leaves the total unchanged.
+    /// Adds one ciphertext, or one or more concatenated bids that were verified earlier. No proof is
+    /// checked. An error leaves the total unchanged.
     pub fn add_encoded(&mut self, bid: &[u8]) -> Result<(), BidError> {
-        let ciphertext = self.parse_ciphertext(bid)?;
-        self.points.add_each(&ciphertext);
+        for ciphertext in self.parse_ciphertexts(bid)? {
+            self.points.add_each(&ciphertext);
+        }
         Ok(())
     }
 
     /// Reverses [`Self::add_encoded`] or [`Self::add_verified`] for the same bid.
     pub fn subtract_encoded(&mut self, bid: &[u8]) -> Result<(), BidError> {
-        let ciphertext = self.parse_ciphertext(bid)?;
-        self.points.subtract_each(&ciphertext);
+        for ciphertext in self.parse_ciphertexts(bid)? {
+            self.points.subtract_each(&ciphertext);
+        }
         Ok(())
     }
 
@@ -84,15 +86,15 @@ impl LaneTotal {
         Ok(())
     }
 
-    fn parse_ciphertext(&self, bid: &[u8]) -> Result<PointBatch, BidError> {
-        let ciphertext_size = self.layout.ciphertext_size();
-        if bid.len() != ciphertext_size && bid.len() != self.layout.bid_size() {
+    fn parse_ciphertexts(&self, bids: &[u8]) -> Result<Vec<PointBatch>, BidError> {
+        let (size, bid_size) = (self.layout.ciphertext_size(), self.layout.bid_size());
+        if bids.is_empty() || (bids.len() != size && !bids.len().is_multiple_of(bid_size)) {
             return Err(BidError::Malformed);
         }
-        let points = self
-            .points
-            .get_backend()
-            .decompress(bid[..ciphertext_size].as_chunks().0);
-        points.map_err(|_| BidError::Malformed)
+        let parse = |bid: &[u8]| {
+            let points = (self.points.get_backend()).decompress(bid[..size].as_chunks().0);
+            points.map_err(|_| BidError::Malformed)
+        };
+        bids.chunks(bid_size).map(parse).collect()
     }
 }

@@ -63,6 +63,11 @@ impl VerifiedBids {
         self.get_ciphertext(index).map(drop)
     }
 
+    /// Returns the error of the first invalid bid at `indices`, if there is one.
+    pub fn get_joint_verdict(&self, mut indices: Range<usize>) -> Result<(), BidError> {
+        indices.try_for_each(|index| self.get_verdict(index))
+    }
+
     /// Returns [`hints_size`](super::BidLayout::hints_size) bytes with which the input at `index`
     /// verifies faster, or `None` if it is invalid.
     ///

@@ -29,7 +29,7 @@ pub fn sum_bid_ids(bid_ids: impl IntoIterator<Item = ItemId>) -> ItemId {
     ItemId(bid_ids.into_iter().fold([0; 32], add_id))
 }
 
-/// Puts `declarers`, which are in ascending order of carrier, in the order of the draw. It depends on
+/// Puts `declarers`, which are in ascending order, in the order of the draw. It depends on
 /// each bid's `R`, which was fixed before anyone could know `seed`.
 pub(super) fn rank_by_ciphertext(
     seed: &Digest,

@@ -7,17 +7,17 @@ use super::{AwardError, DeclarationSummary, LaneAward, LaneOpenings};
 use crate::encoding::hash;
 use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, VerifiedRound};
 
-/// A total is opened only if the declarers and the non-declarers each include this many answers of
-/// no, whatever the count is. With none, the count could show that a whole group said yes. With one,
+/// A total is opened only if the declarers and the non-declarers each include this many carriers
+/// that said no for every unit, whatever the count is. With none, the count could show that a whole group said yes. With one,
 /// it could show that to the carrier that said no.
 const MIN_NO_COUNT: u32 = 2;
 
 /// The sum of a lane's encrypted answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DeclaredTotal {
-    /// The number of answers.
+    /// The number of carriers that declared, each with one answer per unit.
     pub declarer_count: u32,
-    /// Their sum.
+    /// The sum of their answers.
     pub sum: Ciphertext,
 }
 
@@ -69,9 +69,9 @@ impl PublishedTotals {
 pub struct LaneCount {
     /// The lane.
     pub lane: LaneIndex,
-    /// The number of carriers that are known to haul.
+    /// The number of units that are known to be awarded.
     pub awarded: u32,
-    /// The number of carriers that are known to have lost the draw.
+    /// The number of units that are known to have lost the draw.
     pub unsuccessful: u32,
     /// The demand that is known to be left.
     pub shortfall: u32,
@@ -109,7 +109,7 @@ pub fn count_awards(
         let Some(clearing_supply) = get_clearing_supply(summary) else {
             continue;
         };
-        // The bounds on the number of declarers that would haul.
+        // The bounds on the number of declared units that would haul.
         let (min_supply, max_supply) = match &mut openings {
             Some(openings) if total.is_opened(summary) => {
                 let (key, context) = (round.award_key(), round.get_lane_context(lane));
@@ -118,10 +118,13 @@ pub fn count_awards(
                     .ok_or_else(|| AwardError::Opening(terms.id.clone()))?;
                 (answers.supply(), answers.supply())
             }
-            _ => (
-                clearing_supply.saturating_sub(total.count_non_declarers(summary)),
-                clearing_supply.min(total.declarer_count),
-            ),
+            _ => {
+                let count_units = |carrier_count| terms.max_units.count_units(carrier_count);
+                (
+                    clearing_supply.saturating_sub(count_units(total.count_non_declarers(summary))),
+                    clearing_supply.min(count_units(total.declarer_count)),
+                )
+            }
         };
         let relisting = statement.filter(|statement| statement.relisted_lanes.contains_key(&lane));
         let (min_supply, max_supply) = match relisting {

@@ -14,8 +14,8 @@ use super::counts::get_clearing_supply;
 use super::{AwardError, DeclaredTotal, LaneStanding, Standing, StandingTree, get_draw_key};
 use crate::encoding::hash;
 use crate::{
-    CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, LaneIndex, LaneSummary,
-    PublishedResult, VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, Lane, LaneIndex, LaneSummary,
+    Manifest, PublishedResult, VerifiedRound,
 };
 
 /// The bidders of one lane after the claim period. It is the default value unless the lane cleared.
@@ -23,7 +23,7 @@ use crate::{
 pub struct LaneDeclarations {
     /// The number of bids that say yes at the clearing step.
     pub supply: u32,
-    /// The bidders that declared, with their encrypted answers, in the order of the draw.
+    /// The encrypted answer of each declared unit, with its carrier, in the order of the draw.
     pub declarers: Vec<(CarrierIndex, Ciphertext)>,
     /// The other bidders, in ascending order.
     pub non_declarers: Vec<CarrierIndex>,
@@ -96,7 +96,7 @@ impl Declarations {
         let seed = &result.certificate.statement.seed;
         lanes.par_iter_mut().enumerate().for_each(|(index, lane)| {
             let (index, declarers) = (LaneIndex(index as u32), &mut lane.declarers);
-            declarers.sort_unstable_by_key(|declarer| declarer.0);
+            declarers.sort_unstable();
             (lane.non_declarers).retain(|carrier| {
                 (declarers.binary_search_by_key(carrier, |declarer| declarer.0)).is_err()
             });
@@ -114,7 +114,7 @@ impl Declarations {
         Self { blinding, lanes }
     }
 
-    /// Returns the number of declarations.
+    /// Returns the number of answers, of which a claim has one per unit.
     pub fn count_declarers(&self) -> usize {
         self.lanes.iter().map(|lane| lane.declarers.len()).sum()
     }
@@ -202,11 +202,16 @@ impl<'a> Ranking<'a> {
 
     /// Returns the total of every lane of the manifest.
     pub fn list_totals(&self) -> Vec<DeclaredTotal> {
-        let get_total = |sums: &Vec<Ciphertext>| DeclaredTotal {
-            declarer_count: sums.len() as u32 - 1,
+        let get_total = |(lane, sums): (u32, &Vec<Ciphertext>)| DeclaredTotal {
+            declarer_count: self.count_declarers(LaneIndex(lane)),
             sum: sums[sums.len() - 1],
         };
-        self.sums.iter().map(get_total).collect()
+        (0..).zip(&self.sums).map(get_total).collect()
+    }
+
+    fn count_declarers(&self, lane: LaneIndex) -> u32 {
+        let answer_count = self.declarations.lanes[lane.0 as usize].declarers.len() as u32;
+        answer_count / u32::from(self.round.manifest().get_max_units(lane).get())
     }
 
     /// Returns the standing of the declarer at `rank` of `lane`.
@@ -218,7 +223,7 @@ impl<'a> Ranking<'a> {
         LaneStanding {
             lane,
             rank,
-            declarer_count: declarers.len() as u32,
+            declarer_count: self.count_declarers(lane),
             supply: *supply,
             answer: declarers[rank as usize].1,
             ahead: sums[rank as usize],
@@ -273,15 +278,23 @@ pub struct PublishedDeclarations {
 }
 
 impl PublishedDeclarations {
-    /// Returns a bound on the encoded size in bytes, for a round whose result has `summaries`.
-    pub fn get_max_size(summaries: &[LaneSummary]) -> u64 {
+    /// Returns a bound on the encoded size in bytes, for a round with `manifest` and `summaries`.
+    pub fn get_max_size(manifest: &Manifest, summaries: &[LaneSummary]) -> u64 {
         /// The blinding, and the checkpoint with the signatures of the largest committee.
         const FIXED_SIZE: u64 = 8 << 10;
         const LANE_SIZE: u64 = 3 * size_of::<u32>() as u64;
         const DECLARER_SIZE: u64 = size_of::<(CarrierIndex, Ciphertext)>() as u64;
 
-        let get_size = |lane: &LaneSummary| LANE_SIZE + DECLARER_SIZE * u64::from(lane.bid_count);
-        FIXED_SIZE + summaries.iter().map(get_size).sum::<u64>()
+        let get_size = |(lane, summary): (&Lane, &LaneSummary)| {
+            LANE_SIZE + DECLARER_SIZE * u64::from(lane.max_units.count_units(summary.bid_count))
+        };
+        FIXED_SIZE
+            + manifest
+                .lanes
+                .iter()
+                .zip(summaries)
+                .map(get_size)
+                .sum::<u64>()
     }
 
     /// Checks that the committee certified exactly these declarations for `round`.

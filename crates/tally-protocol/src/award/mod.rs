@@ -96,9 +96,9 @@ impl<T: Statement> ExchangeSigned<T> {
 pub struct LaneAward {
     /// The lane.
     pub lane: LaneIndex,
-    /// The carriers that haul at the clearing price, in draw order.
+    /// The carrier of each unit that is awarded at the clearing price, in draw order.
     pub winners: Vec<CarrierIndex>,
-    /// The carriers that said yes but lost the draw, in draw order.
+    /// The carrier of each unit that said yes but lost the draw, in draw order.
     pub unsuccessful: Vec<CarrierIndex>,
     /// The demand that is left because too few carriers claimed.
     pub shortfall: u32,

@@ -14,9 +14,9 @@ use crate::{
 pub struct LaneStanding {
     /// The lane.
     pub lane: LaneIndex,
-    /// The number of declarers that rank ahead.
+    /// The number of answers that rank ahead.
     pub rank: u32,
-    /// The number of declarers.
+    /// The number of carriers that declared.
     pub declarer_count: u32,
     /// The number of bids that say yes at the clearing step.
     pub supply: u32,
@@ -59,7 +59,7 @@ pub struct Standing {
     pub carrier: CarrierIndex,
     /// Its key.
     pub public_key: PublicKey,
-    /// Its declarations, in ascending order of lane.
+    /// Its declarations, one per unit, in ascending order of lane, then of rank.
     pub lanes: Vec<LaneStanding>,
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BidderList, Carrier, Lane, Manifest, Roster};
 use crate::encoding::{deserialize_bounded, hash};
-use crate::{Digest, Price, Timestamp};
+use crate::{Digest, MaxUnits, Price, Timestamp};
 
 /// The format version of a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub enum Format {
     /// Rounds of release 0.4.0, whose holds and adopted proposals are certified, and whose awards have
     /// proofs.
     V4 = 4,
-    /// Rounds that can have shards, and whose result a plaintext check can prove.
+    /// Rounds that can have shards and units, and whose result a plaintext check can prove.
     V5 = 5,
 }
 
@@ -153,15 +153,20 @@ macro_rules! deserialize_field {
 
 /// Implements both directions from one list of the fields, in their order on the wire. A field that
 /// version 2 lacks is followed by its first version, and by its value in the versions before that.
-/// A list is followed by its greatest length.
+/// A list is followed by its greatest length. `lanes` is between the two parts of the list.
 macro_rules! implement_encoding {
-    ($($field:ident $([$max_length:ident])? $(: $first_format:ident or $default:expr)?),+) => {
+    (
+        $($head:ident $([$max_length:ident])?),+;
+        $($field:ident $(: $first_format:ident or $default:expr)?),+
+    ) => {
         impl BorshSerialize for Manifest {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
                 if self.format == Format::V1 {
                     return ManifestV1::from(self).serialize(writer);
                 }
                 BorshSerialize::serialize(&(PREFIX, self.format as u8), writer)?;
+                $(BorshSerialize::serialize(&self.$head, writer)?;)+
+                serialize_lanes(self, writer)?;
                 $(if true $(&& self.format >= Format::$first_format)? {
                     BorshSerialize::serialize(&self.$field, writer)?;
                 })+
@@ -178,13 +183,33 @@ macro_rules! implement_encoding {
                 };
                 Ok(Self {
                     format,
+                    $($head: deserialize_field!(reader $(, $max_length)?)?,)+
+                    lanes: deserialize_lanes(format, reader)?,
                     $($field: $(if format < Format::$first_format { $default } else)? {
-                        deserialize_field!(reader $(, $max_length)?)?
+                        deserialize_field!(reader)?
                     },)+
                 })
             }
         }
     };
+}
+
+/// From version 5 on, each lane is followed by its `max_units`.
+fn serialize_lanes(manifest: &Manifest, writer: &mut impl io::Write) -> io::Result<()> {
+    if manifest.format < Format::V5 {
+        return BorshSerialize::serialize(&manifest.lanes, writer);
+    }
+    let lanes = manifest.lanes.iter().map(|lane| (lane, lane.max_units));
+    BorshSerialize::serialize(&Vec::from_iter(lanes), writer)
+}
+
+fn deserialize_lanes(format: Format, reader: &mut impl Read) -> io::Result<Vec<Lane>> {
+    if format < Format::V5 {
+        return deserialize_field!(reader, MAX_LANES);
+    }
+    let lanes: Vec<(Lane, MaxUnits)> = deserialize_field!(reader, MAX_LANES)?;
+    let set_units = |(lane, max_units)| Lane { max_units, ..lane };
+    Ok(lanes.into_iter().map(set_units).collect())
 }
 
 /// Returns the version that a manifest's first bytes name, or `None` for version 1.
@@ -215,8 +240,7 @@ implement_encoding!(
     steps_per_element,
     award_rule,
     award_key,
-    detail_names[MAX_DETAILS],
-    lanes[MAX_LANES],
+    detail_names[MAX_DETAILS];
     bidder_list: V3 or BidderList::Public,
     shard_count: V5 or NonZeroU8::MIN,
     carriers

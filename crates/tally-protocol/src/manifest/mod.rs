@@ -19,7 +19,7 @@ pub use self::bidder_list::BidderList;
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
 use crate::encoding::deserialize_bounded;
-use crate::{CarrierIndex, LaneIndex, Price, Timestamp};
+use crate::{CarrierIndex, LaneIndex, MaxUnits, Price, Timestamp};
 
 /// A lane with its price grid and demand.
 #[derive(
@@ -36,8 +36,12 @@ pub struct Lane {
     pub min_price: Price,
     /// The difference between consecutive steps.
     pub price_step: Price,
-    /// The number of carriers needed.
+    /// The number of units needed. Without `max_units`, that is the number of carriers.
     pub demand: u32,
+    /// The most units that one carrier can offer. Only a manifest of version 5 or later encodes it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "MaxUnits::is_one")]
+    pub max_units: MaxUnits,
     /// The currency of the prices, or empty if the exchange named none.
     pub currency: String,
     /// One text per element of [`Manifest::detail_names`].
@@ -135,7 +139,7 @@ pub struct Manifest {
     pub outage_hold_ms: u64,
     /// How long after the result carriers can claim awards.
     pub claim_period_ms: u64,
-    /// A lane with fewer bids is never decrypted.
+    /// A lane on which fewer carriers bid is never decrypted.
     pub min_bids: u32,
     /// The number of prices on each lane's grid.
     pub step_count: u16,
@@ -234,9 +238,9 @@ impl Manifest {
         );
         require!(self.grace_ms > 0, "grace_ms is 0");
         let (shard_count, version) = (self.shard_count.get(), self.format as u8);
-        let max_shards = match self.format >= Format::V5 {
-            true => Self::MAX_SHARDS,
-            false => 1,
+        let (max_shards, unit_limit) = match self.format >= Format::V5 {
+            true => (Self::MAX_SHARDS, MaxUnits::LIMIT),
+            false => (1, 1),
         };
         require!(
             shard_count <= max_shards,
@@ -281,6 +285,11 @@ impl Manifest {
             require!(lane.price_step.0 > 0, "price_step of lane {id:?} is 0");
             require!(lane.demand > 0, "demand of lane {id:?} is 0");
             require!(
+                lane.max_units.get() <= unit_limit,
+                "max_units of lane {id:?} is {}; the limit in version {version} is {unit_limit}",
+                lane.max_units
+            );
+            require!(
                 lane.get_price(self.step_count).0 < u64::MAX,
                 "the highest price of lane {id:?} is too large"
             );
@@ -309,9 +318,12 @@ impl Manifest {
 
     /// Returns how bids of this round are packed.
     pub fn get_layout(&self) -> Result<BidLayout, ManifestError> {
-        let carrier_count = u32::try_from(self.carriers.len()).unwrap_or(u32::MAX);
-        BidLayout::new(self.step_count, self.steps_per_element, carrier_count)
-            .map_err(|error| ManifestError(error.to_string()))
+        BidLayout::new(
+            self.step_count,
+            self.steps_per_element,
+            self.get_lane_capacity(),
+        )
+        .map_err(|error| ManifestError(error.to_string()))
     }
 
     /// Returns the terms that decide what others learn, for a carrier that is about to bid.

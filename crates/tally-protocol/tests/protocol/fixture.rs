@@ -46,6 +46,7 @@ pub fn create_manifest(lane_count: usize) -> Manifest {
         min_price: Price(1_000_000_000),
         price_step: Price(12_500_000),
         demand: 2,
+        max_units: MaxUnits::ONE,
         currency: "CHF".to_owned(),
         details: vec!["Reefer".to_owned()],
     };

@@ -192,3 +192,26 @@ fn lists_beyond_their_limits_are_not_decoded() {
         }
     }
 }
+
+#[test]
+fn max_units_is_limited_by_the_format_and_raises_the_base() {
+    let mut manifest = create_manifest(2);
+    manifest.lanes[1].max_units = MaxUnits::new(16).unwrap();
+    assert_eq!(manifest.validate(), Ok(()));
+    assert_eq!(manifest.get_layout().unwrap().carrier_count(), 4 * 16);
+    assert_eq!(
+        encoding::decode(&encoding::encode(&manifest)),
+        Ok(manifest.clone())
+    );
+
+    manifest.format = Format::V4;
+    let message = manifest.validate().unwrap_err().to_string();
+    assert!(
+        message.ends_with("is 16; the limit in version 4 is 1"),
+        "{message}"
+    );
+    manifest.format = Format::V5;
+    manifest.lanes[1].max_units = encoding::decode(&[17]).unwrap();
+    assert!(manifest.validate().is_err());
+    assert_eq!([0, 17].map(MaxUnits::new), [None, None]);
+}

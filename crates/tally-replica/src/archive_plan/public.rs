@@ -93,7 +93,9 @@ impl CiphertextIndexer {
         let mut pieces = vec![Entry::IdDigests(self.ids.list_id_digests(&self.round)).into()];
         for (lane, mut bids) in (0..).map(LaneIndex).zip(self.lanes) {
             bids.sort_unstable();
-            pieces.extend(bids.chunks(RUN_LENGTH).map(|run| {
+            let run_length =
+                RUN_LENGTH / usize::from(self.round.manifest().get_max_units(lane).get());
+            pieces.extend(bids.chunks(run_length).map(|run| {
                 let (digests, locations): (Vec<_>, _) = run.iter().copied().unzip();
                 ArchivePiece::Ciphertexts(CiphertextRun {
                     round: self.round.clone(),
@@ -130,19 +132,22 @@ impl CiphertextRun {
     /// Returns the size in bytes of the run's frame.
     pub fn get_frame_size(&self) -> usize {
         let header = Entry::Ciphertexts(self.lane, Vec::new()).to_frame();
-        header.len() + self.locations.len() * self.round.layout().ciphertext_size()
+        header.len() + self.locations.len() * self.round.get_ciphertexts_size(self.lane)
     }
 
     pub(crate) fn read_entry(&self, source: &dyn BatchSource) -> io::Result<Entry> {
-        let size = self.round.layout().ciphertext_size();
+        let layout = self.round.layout();
+        let unit_count = usize::from(self.round.manifest().get_max_units(self.lane).get());
+        // It reaches from the first unit's ciphertext to the end of the last unit's.
+        let size = (unit_count - 1) * layout.bid_size() + layout.ciphertext_size();
         let get_id = |location: &Location| &self.batches[location.batch_index as usize];
         let mut bytes = Vec::with_capacity(self.locations.len() * size);
         for location in &self.locations {
             let start = location.offset as usize;
-            let ciphertext = source.read_range(get_id(location), start..start + size);
-            bytes.extend(ciphertext.unwrap_or_default());
+            let bids = source.read_range(get_id(location), start..start + size);
+            bytes.extend(&*self.round.extract_ciphertexts(&bids.unwrap_or_default()));
         }
-        if compute_checksum(&self.round.hash_ciphertexts(bytes.chunks(size))) != self.checksum {
+        if compute_checksum(&self.round.hash_ciphertext_run(self.lane, &bytes)) != self.checksum {
             // Reading a damaged batch whole starts its repair.
             for location in &self.locations {
                 read_batch(get_id(location), source)?;

@@ -152,7 +152,7 @@ fn execute_items(
                 if kind == ItemKind::Bid {
                     let batch = id.clone();
                     let location = Location { batch, position };
-                    (verifier.totals).add_speculatively(&outcome, location, &verified, 0);
+                    (verifier.totals).add_speculatively(&outcome, location, &verified, 0..1);
                 }
                 Some(VerifiedItem {
                     outcome,

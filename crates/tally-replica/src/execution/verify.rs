@@ -1,5 +1,6 @@
 //! The job that checks every signature and proof of some batches.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
@@ -160,21 +161,23 @@ impl Verifier {
                     } else if id.kind == Some(ItemKind::Claim) {
                         let verdict = self.verify_claim(key, item);
                         (claimed_bid, outcome.refusal) = (verdict.ok(), verdict.err());
-                    } else if let Some(ValidBid { bids, index }) = screened_bids.get(items.len()) {
+                    } else if let Some(ValidBid { bids, indices }) = screened_bids.get(items.len())
+                    {
                         let location = Location {
                             batch: shared_id.clone(),
                             position: items.len() as u32,
                         };
                         self.totals
-                            .add_speculatively(&outcome, location, bids, *index);
+                            .add_speculatively(&outcome, location, bids, indices.clone());
                     } else if !self.totals.is_verified(&outcome) {
-                        let context = self.round.get_bid_context(key, item.lane);
-                        bids.push(BidInput {
-                            context,
-                            bytes: &item.bytes,
-                            hints: hints.get(items.len()).copied().unwrap_or_default(),
-                        });
-                        origins.push((outputs.len(), items.len()));
+                        let hints = hints.get(items.len()).copied().unwrap_or_default();
+                        let indices = (self.round).push_bid_inputs(
+                            &mut bids,
+                            (key, item.lane),
+                            &item.bytes,
+                            hints,
+                        );
+                        origins.push(((outputs.len(), items.len()), indices));
                     }
                     items.push(Some(VerifiedItem {
                         outcome,
@@ -208,31 +211,35 @@ impl Verifier {
         }
     }
 
-    /// Verifies `bids`, and sets the verdicts of the items at their `origins` in `outputs`.
+    /// Verifies `bids`, and sets the verdicts of the items at their `origins` in `outputs`. Each has
+    /// the indices of its units in `bids`.
     fn verify_bids(
         &self,
         bids: &[BidInput<'_>],
-        origins: Vec<Origin>,
+        origins: Vec<(Origin, Range<usize>)>,
         outputs: &mut [BatchVerdicts],
         rng: &mut dyn CryptoRng,
     ) {
         let verified =
             verify_bids_with_weights(self.round.encryption_key(), bids, WeightSize::Short, rng);
-        for (index, (output_index, position)) in origins.into_iter().enumerate() {
+        for ((output_index, position), indices) in origins {
             let (_, Some(batch)) = &mut outputs[output_index] else {
                 continue;
             };
             let Some(VerifiedItem { outcome, .. }) = &mut batch.items[position] else {
                 continue;
             };
-            outcome.refusal = verified.get_verdict(index).err().map(Reason::from);
+            outcome.refusal = verified
+                .get_joint_verdict(indices.clone())
+                .err()
+                .map(Reason::from);
             if outcome.refusal.is_none() {
                 let location = Location {
                     batch: batch.id.clone(),
                     position: position as u32,
                 };
                 self.totals
-                    .add_speculatively(outcome, location, &verified, index);
+                    .add_speculatively(outcome, location, &verified, indices);
             }
         }
     }

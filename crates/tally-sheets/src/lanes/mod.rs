@@ -128,6 +128,7 @@ pub fn read_lanes(
             .collect();
         let create_lane = || {
             Some(Lane {
+                max_units: Default::default(),
                 id: id?,
                 origin: origin?,
                 destination: destination?,
@@ -263,6 +264,7 @@ mod tests {
     fn european_sheet_with_a_title_is_read_exactly() {
         let text = "\u{feff}Week 7;;\r\n\r\nLane;From;To;Min price (€);Step;Demand;Mode\r\n007;Köln;Lyon;1.850,10 €;2,50;3;x\r\n";
         let expected = Lane {
+            max_units: Default::default(),
             id: "007".to_owned(),
             origin: "Köln".to_owned(),
             destination: "Lyon".to_owned(),

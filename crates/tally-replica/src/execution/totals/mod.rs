@@ -17,6 +17,7 @@ mod tests;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::num::Wrapping;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -51,8 +52,8 @@ struct Sum {
 }
 
 impl Sum {
-    fn add_verified(&mut self, id: &ItemId, verified: &VerifiedBids, index: usize) {
-        self.total.add_verified(verified, index);
+    fn add_verified(&mut self, id: &ItemId, verified: &VerifiedBids, indices: Range<usize>) {
+        indices.for_each(|index| self.total.add_verified(verified, index));
         self.checksum += get_checksum(id);
     }
 
@@ -198,13 +199,13 @@ impl Totals {
             .is_some_and(|summand| summand.id == bid.id)
     }
 
-    /// Adds a valid bid, unless the sum already has one of that carrier.
+    /// Adds a valid bid, whose units are at `indices`, unless the sum already has one of that carrier.
     pub(super) fn add_speculatively(
         &self,
         bid: &Outcome,
         location: Location,
         verified: &VerifiedBids,
-        index: usize,
+        indices: Range<usize>,
     ) {
         let lane = &mut *self.lock_lane(bid.lane);
         if lane.has_restored_bid(bid.carrier) {
@@ -218,7 +219,7 @@ impl Totals {
                 index: None,
             });
             sum.get_or_insert_with(|| self.empty_sum.clone())
-                .add_verified(&bid.id, verified, index);
+                .add_verified(&bid.id, verified, indices);
         }
     }
 

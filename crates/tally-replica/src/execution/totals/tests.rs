@@ -84,7 +84,12 @@ impl Fixture {
 
     fn verify_bid(&self, totals: &Totals, number: usize) {
         let bid = &self.bids[number].0;
-        totals.add_speculatively(bid, self.get_location(number), &self.verified, number);
+        totals.add_speculatively(
+            bid,
+            self.get_location(number),
+            &self.verified,
+            number..number + 1,
+        );
     }
 
     fn accept_bid(&self, totals: &Totals, number: usize, index: usize) {
