@@ -1,12 +1,11 @@
 //! Lists the return types of all jobs, so that each part routes its own with an exhaustive match.
 
-use tally_crypto::bid::Walks;
 use tally_protocol::ItemId;
 
 use crate::JobOutput;
 use crate::checkpoint::FinalPlan;
 use crate::coordinator::{HashedPart, ManifestCheck};
-use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
+use crate::decryption::{DecryptionOutput, PartialDecryptionOutput, SearchOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
 use crate::ingress::Screened;
@@ -57,7 +56,7 @@ define_output! {
         Repair(RepairOutput),
         PartialDecryption(PartialDecryptionOutput),
         Decryption(DecryptionOutput),
-        Walks(Walks),
+        Search(SearchOutput),
     }
     ShardReplica(ShardReplicaOutput) {
         Result(VerifiedResult),

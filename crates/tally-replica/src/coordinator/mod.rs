@@ -225,7 +225,9 @@ impl Coordinator {
             CoordinatorOutput::Decryption(output) => {
                 self.decryption.handle_output(context, mempool, output)
             }
-            CoordinatorOutput::Walks(walks) => self.decryption.search.handle_walks(context, walks),
+            CoordinatorOutput::Search(output) => {
+                self.decryption.search.handle_output(context, output)
+            }
         }
         Ok(())
     }

@@ -42,6 +42,7 @@ pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
 use self::plaintexts::Plaintexts;
 use self::preparation::{Preparation, PreparationOutput};
 use self::schedule::{Schedule, get_combiner_timeout, get_primary_combiner};
+pub(crate) use self::search::SearchOutput;
 use self::search::SharedSearch;
 use crate::context::Context;
 use crate::ledger::{Endorsements, FinalKeys};

@@ -5,8 +5,10 @@
 //! so a node that starts late, or has lost messages, needs one round trip. Nothing is stored: after a
 //! restart, the node asks again in the same way.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tally_crypto::bid::{CollisionSearch, Decoder, LanePlaintext, Solution, Trail, Walks};
 use tally_protocol::{NodeId, NodeSet};
 
@@ -19,11 +21,26 @@ const MAX_MESSAGE_ENTRIES: usize = 8 * Walks::DEFAULT_COUNT;
 /// A search of a corrupt total never ends. A long search is only logged, since it proves nothing.
 const WARNING_INTERVAL: Duration = Duration::from_secs(120);
 
+/// After this many jobs of each worker, a node retries the unsolved elements with its own decoder. A combiner
+/// can report easy elements as hard, and walks need minutes for a few hundred. An honest search is usually
+/// over by then.
+const WALK_JOBS_BEFORE_RETRY: usize = 2;
+
+pub(crate) enum SearchOutput {
+    Walks(Walks),
+    /// The solutions of the elements that were easy after all.
+    Retried(Vec<Solution>),
+}
+
 #[derive(Default)]
 pub(crate) struct SharedSearch {
     /// Present once every chunk is decrypted.
     state: Option<CollisionSearch>,
+    /// Present until the retry starts.
+    decoder: Option<Arc<Decoder>>,
+    is_retrying: bool,
     idle_walks: Vec<Walks>,
+    finished_job_count: usize,
     running_job_count: usize,
     is_finished: bool,
     warning_time: Option<Duration>,
@@ -32,7 +49,8 @@ pub(crate) struct SharedSearch {
 }
 
 impl SharedSearch {
-    pub fn start(&mut self, decoder: &Decoder, lanes: Vec<LanePlaintext>) {
+    pub fn start(&mut self, decoder: &Arc<Decoder>, lanes: Vec<LanePlaintext>) {
+        self.decoder = Some(decoder.clone());
         let hard_element_count = self
             .state
             .insert(CollisionSearch::new(decoder, lanes))
@@ -57,7 +75,16 @@ impl SharedSearch {
                 "the search for hard elements is still running"
             );
         }
-        while self.running_job_count < context.worker_count() {
+        let is_slow = self.finished_job_count >= WALK_JOBS_BEFORE_RETRY * context.worker_count();
+        if let Some(decoder) = self.decoder.take_if(|_| is_slow) {
+            let lanes = state.list_unsolved_lanes();
+            self.is_retrying = true;
+            context.run_job("retry_elements", move |_, _| {
+                let solve_lane = |(index, lane): &(_, _)| decoder.solve_easy_elements(*index, lane);
+                SearchOutput::Retried(lanes.par_iter().flat_map_iter(solve_lane).collect())
+            });
+        }
+        while !self.is_retrying && self.running_job_count < context.worker_count() {
             let walk_count = context.limits().search.walk_count;
             let mut walks = self
                 .idle_walks
@@ -66,15 +93,28 @@ impl SharedSearch {
             state.direct_walks(&mut walks);
             context.run_job("search_totals", move |_, rng| {
                 walks.run_steps(rng);
-                walks
+                SearchOutput::Walks(walks)
             });
             self.running_job_count += 1;
         }
         None
     }
 
-    pub fn handle_walks(&mut self, context: &mut Context, mut walks: Walks) {
+    pub fn handle_output(&mut self, context: &mut Context, output: SearchOutput) {
+        match output {
+            SearchOutput::Walks(walks) => self.handle_walks(context, walks),
+            SearchOutput::Retried(solutions) => {
+                self.is_retrying = false;
+                if let Some(state) = &mut self.state {
+                    state.add_solutions(solutions);
+                }
+            }
+        }
+    }
+
+    fn handle_walks(&mut self, context: &mut Context, mut walks: Walks) {
         self.running_job_count -= 1;
+        self.finished_job_count += 1;
         if let Some(state) = self.state.as_mut().filter(|_| !self.is_finished) {
             context.broadcast(Message::Trails(state.collect_trails(&mut walks)));
             self.idle_walks.push(walks);
@@ -109,19 +149,56 @@ impl SharedSearch {
 
 #[cfg(test)]
 mod tests {
-    use tally_crypto::Backend;
+    use rand_core::SeedableRng;
     use tally_crypto::bid::BidLayout;
+    use tally_crypto::{Backend, PointBatch};
 
     use super::*;
+    use crate::harness::Harness;
+    use crate::job_output::{CoordinatorOutput, Output};
+    use crate::{Action, Limits, StoredState};
+
+    /// Returns `count` copies of the generator of ristretto255, and so elements whose plaintext is 1.
+    fn create_elements(count: usize) -> PointBatch {
+        let generator = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
+        let generator: tally_protocol::Digest = generator.parse().unwrap();
+        (Backend::detect().decompress(&vec![generator.0; count])).unwrap()
+    }
+
+    /// Bids that say no at every step make such a report plausible, and the check of the plaintext passes.
+    #[test]
+    fn easy_elements_that_a_combiner_calls_hard_take_few_jobs() {
+        let layout = BidLayout::new(252, 4, 60_000).unwrap();
+        let (decoder, liar) = (
+            Decoder::new(layout),
+            Decoder::new(layout).with_candidate_limit(0),
+        );
+        let lane = liar.decode_lane(&create_elements(63), 60_000).unwrap();
+        assert!(decoder.is_plausible(&lane) && lane.get_histogram().is_err());
+        let mut node = Harness::new(Limits::default(), StoredState::default());
+        let (context, mut search) = (&mut node.replica.context, SharedSearch::default());
+        search.start(&Arc::new(decoder), vec![lane; 2]);
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..=WALK_JOBS_BEFORE_RETRY {
+            assert!(search.poll_lanes(context).is_none());
+            for action in context.take_actions() {
+                if let Action::Run(job) = action
+                    && let Output::Coordinator(CoordinatorOutput::Search(output)) =
+                        job.run(&(), &mut rng).into_output()
+                {
+                    search.handle_output(context, output);
+                }
+            }
+        }
+        let lanes = search.poll_lanes(context).expect("every element is solved");
+        assert_eq!(lanes[1].get_histogram().unwrap(), [1, 0, 0, 0].repeat(63));
+    }
 
     #[test]
     fn solutions_of_a_peer_are_ignored_after_a_false_one() {
-        // The generator of ristretto255, and so an element whose plaintext is 1.
-        let generator = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
-        let generator: tally_protocol::Digest = generator.parse().unwrap();
-        let elements = Backend::detect().decompress(&[generator.0]).unwrap();
+        let elements = create_elements(1);
         let decoder = Decoder::new(BidLayout::new(4, 4, 60_000).unwrap()).with_candidate_limit(0);
-        let mut search = SharedSearch::default();
+        let (decoder, mut search) = (Arc::new(decoder), SharedSearch::default());
         search.start(
             &decoder,
             vec![decoder.decode_lane(&elements, 60_000).unwrap()],

@@ -135,7 +135,38 @@ impl Decoder {
             });
         }
 
-        let mut search = LaneSearch::new(self.layout, &self.base_multiples, elements);
+        let search = LaneSearch::new(self.layout, &self.base_multiples, elements);
+        self.run_search(search, elements, bid_count)
+    }
+
+    /// Returns the solutions of those unsolved elements of `lane` that [`Self::decode_lane`] would solve. A
+    /// reported lane can have such elements. `lane_index` is its index in a [`CollisionSearch`].
+    pub fn solve_easy_elements(&self, lane_index: usize, lane: &LanePlaintext) -> Vec<Solution> {
+        let Some(elements) = lane.get_hard_elements() else {
+            return Vec::new();
+        };
+        let mut search = LaneSearch::new(self.layout, &self.base_multiples, &elements);
+        (search.plaintexts.iter_mut().zip(&lane.plaintexts))
+            .for_each(|(plaintext, known)| *plaintext = plaintext.or(*known));
+        let decoded = self.run_search(search, &elements, lane.bid_count);
+        let plaintexts = decoded.map(|lane| lane.plaintexts).unwrap_or_default();
+        let indices = (lane_index * self.layout.element_count()) as u32..;
+        let create_solution = |(element, plaintext): (_, Option<_>)| {
+            plaintext.map(|plaintext| Solution { element, plaintext })
+        };
+        indices
+            .zip(plaintexts)
+            .filter_map(create_solution)
+            .collect()
+    }
+
+    fn run_search(
+        &self,
+        mut search: LaneSearch,
+        elements: &Points<'_>,
+        bid_count: u32,
+    ) -> Result<LanePlaintext, DecodeError> {
+        let expected = self.layout.element_count();
         let mut table = self.get_table();
         let mut shell = 0;
         loop {

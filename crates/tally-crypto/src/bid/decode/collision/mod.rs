@@ -117,6 +117,18 @@ impl CollisionSearch {
         &self.lanes
     }
 
+    /// Returns a copy of each lane that has an unsolved element, with its index.
+    pub fn list_unsolved_lanes(&self) -> Vec<(usize, LanePlaintext)> {
+        let mut indices =
+            Vec::from_iter(self.targets.iter().map(|&each| self.locate_element(each).0));
+        indices.dedup();
+        Vec::from_iter(
+            indices
+                .into_iter()
+                .map(|index| (index, self.lanes[index].clone())),
+        )
+    }
+
     /// Returns [`LanePlaintext::get_histogram`] of every lane.
     pub fn get_histograms(&self) -> Result<Vec<Vec<u32>>, DecodeError> {
         self.lanes
