@@ -27,7 +27,7 @@ use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
 use crate::storage::Storage;
 use crate::timings::Recorder;
-use crate::transport::{PeerThread, PeerTls, Transport};
+use crate::transport::{Endpoint, PeerListener, PeerThread, Transport};
 use crate::workers::Workers;
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -253,14 +253,25 @@ impl Node {
         tokio::spawn(monitor_succession_key(storage.clone(), identity.clone()));
         tokio::spawn(enforce_retention(api.clone(), retention_period));
         let peer_thread = PeerThread::start()?;
+        let listener = PeerListener::new(&committee, &identity, &metrics)?;
+        let get_endpoint = |peer: NodeId| {
+            let member = committee.get_member(peer).expect("the peer is a member");
+            Endpoint {
+                public_key: member.public_key,
+                address: (config.peer_addresses.get(&peer.0))
+                    .unwrap_or(&member.peer_address)
+                    .clone(),
+            }
+        };
         let transport = Transport::start(
             &peer_thread,
-            PeerTls::new(&committee, &identity)?,
-            &config.peer_addresses,
-            peer_listener,
+            &listener,
+            (node, None),
+            get_endpoint,
             inbox.clone(),
             &metrics,
-        )?;
+        );
+        listener.start(&peer_thread, peer_listener)?;
         drop(runtime_guard);
         let recorder = Recorder::start(api.clone(), transport.clone())?;
 

@@ -14,7 +14,7 @@ use crate::inbox::{Inbox, Input};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, Store};
 use crate::test_support::{create_batch, create_committee, create_key};
-use crate::transport::{PeerThread, PeerTls, Transport};
+use crate::transport::{Endpoint, PeerListener, PeerThread, Transport};
 
 /// The size of a batch with one submission of 20 bids.
 const BATCH_SIZE: usize = 20 * 3_616;
@@ -42,15 +42,17 @@ fn measure_transport_throughput() {
             crate::network::bind_listener("test", "127.0.0.1:0".parse().unwrap()).unwrap();
         addresses.insert(node, listener.local_addr().unwrap().to_string());
         let inbox = Arc::new(Inbox::default());
-        let transport = Transport::start(
-            &thread,
-            PeerTls::new(&committee, &create_key(node)).unwrap(),
-            &addresses,
-            listener,
-            inbox.clone(),
-            &Metrics::new(),
-        );
-        (thread, transport.unwrap(), inbox)
+        let metrics = Metrics::new();
+        let router = PeerListener::new(&committee, &create_key(node), &metrics).unwrap();
+        let get_endpoint = |peer: NodeId| Endpoint {
+            public_key: create_key(peer.0).public_key(),
+            address: addresses.get(&peer.0).cloned().unwrap_or_default(),
+        };
+        let log = (NodeId(node), None);
+        let transport =
+            Transport::start(&thread, &router, log, get_endpoint, inbox.clone(), &metrics);
+        router.start(&thread, listener).unwrap();
+        (thread, transport, inbox)
     });
     std::thread::sleep(Duration::from_millis(500));
 

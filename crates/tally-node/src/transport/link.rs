@@ -7,24 +7,24 @@ use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
-use rustls::pki_types::ServerName;
-use tally_os::connect_to_host;
-use tally_protocol::NodeId;
 use tally_protocol::api::{Alarm, AlarmKind};
+use tally_protocol::{NodeId, PublicKey};
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_rustls::TlsConnector;
 
 use super::duplicates::RedundantDials;
 use super::frames::read_opening_frame;
+use super::listener::Inbound;
 use super::queue::SendQueue;
-use super::socket::{SendProbe, Stream, wrap_socket};
+use super::socket::{SendProbe, Stream};
 use super::tls::PeerTls;
-use super::{Channel, HANDSHAKE_TIMEOUT};
+use super::{Channel, Endpoint, HANDSHAKE_TIMEOUT};
 use crate::alarms::Alarms;
 use crate::inbox::Inbox;
 use crate::metrics::LinkMetrics;
@@ -43,12 +43,17 @@ const TLS_BUFFER_SIZE: usize = 512 << 10;
 pub(super) struct Link {
     pub peer: NodeId,
     pub channel: Channel,
-    pub address: String,
-    pub connector: TlsConnector,
+    /// Whether this node has the lower number.
+    pub is_selecting: bool,
+    pub endpoint: watch::Sender<Endpoint>,
+    /// The ALPN name that this node dials with.
+    pub protocol: String,
+    /// The runtime of the log's peer thread.
+    pub runtime: Handle,
     pub queue: SendQueue,
     /// The socket of the connection that is being served.
     pub probe: Mutex<Weak<SendProbe>>,
-    pub tls: Arc<PeerTls>,
+    pub tls: PeerTls,
     /// Takes the connections that the peer has dialled, and on which it has sent its opening frame.
     pub accepted: mpsc::Sender<Stream>,
     /// The received bytes that can wait for the replica. It outlives connections.
@@ -67,7 +72,7 @@ pub(super) struct Link {
 
 impl Link {
     /// Notes a completed handshake that the peer's identity dialled.
-    pub fn record_inbound_handshake(&self) {
+    fn record_inbound_handshake(&self) {
         if self.metrics.is_connected.get() == 1
             && self.redundant_dials.lock().record(Instant::now())
         {
@@ -85,7 +90,7 @@ impl Link {
                 "has another committee file or protocol version; compare `tally committee show` and `tally --version`"
             }
             Some(rustls::Error::InvalidCertificate(_)) => {
-                "answers with another key than the committee file's"
+                "answers with another key than that of the committee file or its placement"
             }
             _ => return,
         };
@@ -97,16 +102,26 @@ impl Link {
         self.alarms.raise(Alarm { kind, peer, detail });
     }
 
-    /// Reconnects the link after each failure. `accepted` is the other end of [`Link::accepted`].
-    pub async fn run(self: Arc<Self>, accepted: mpsc::Receiver<Stream>) {
-        match self.tls.node < Some(self.peer) {
-            true => self.select_connections(accepted).await,
-            false => self.offer_connections(accepted).await,
+    /// Reconnects the link after each failure or change of its endpoint. `accepted` is the other end of [`Link::accepted`].
+    pub async fn run(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+        let mut endpoints = self.endpoint.subscribe();
+        loop {
+            let serve_endpoint = async {
+                match self.is_selecting {
+                    true => self.select_connections(&mut accepted).await,
+                    false => self.offer_connections(&mut accepted).await,
+                }
+            };
+            tokio::select! {
+                () = serve_endpoint => {}
+                _ = endpoints.changed() => {}
+            }
+            self.record_disconnection(&io::Error::other("the peer's placement has changed"));
         }
     }
 
     /// Serves the first connection that either node dials, and closes further ones until that fails.
-    async fn select_connections(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+    async fn select_connections(self: &Arc<Self>, accepted: &mut mpsc::Receiver<Stream>) {
         loop {
             let (stream, is_opened) = tokio::select! {
                 stream = self.connect() => (stream, false),
@@ -120,7 +135,7 @@ impl Link {
     }
 
     /// Serves the connection that the peer has selected last, and dials while there is none.
-    async fn offer_connections(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+    async fn offer_connections(self: &Arc<Self>, accepted: &mut mpsc::Receiver<Stream>) {
         let mut selected = None;
         loop {
             let serve_connections = async {
@@ -155,6 +170,18 @@ impl Link {
         }
     }
 
+    /// Returns whether the link was connected.
+    fn record_disconnection(&self, error: &io::Error) -> bool {
+        let was_connected = self.metrics.is_connected.set(0) == 1;
+        if was_connected {
+            let (peer, channel) = (self.peer.0, self.channel.name());
+            tracing::info!(peer, channel, %error, "lost the connection to a peer");
+            self.set_down_since(Some(Instant::now()));
+            self.report_disconnection(error);
+        }
+        was_connected
+    }
+
     /// Returns once `stream` has failed and it is time to dial again. `is_opened` says whether the peer's
     /// opening frame has been read.
     async fn serve_connection(&self, mut stream: Stream, is_opened: bool) {
@@ -187,11 +214,7 @@ impl Link {
             result = self.write_frames(writer) => result,
         };
         drop(probe);
-        if self.metrics.is_connected.set(0) == 1 {
-            tracing::info!(peer, channel, %error, "lost the connection to a peer");
-            self.set_down_since(Some(Instant::now()));
-            self.report_disconnection(&error);
-        } else {
+        if !self.record_disconnection(&error) {
             // In TLS 1.3, a client learns only after its handshake that its key was refused.
             tracing::debug!(peer, channel, %error, "a peer refused the connection");
             sleep_until(start + MAX_RETRY_DELAY).await;
@@ -229,7 +252,7 @@ impl Link {
                         Err(error) => error.to_string(),
                     };
                     if error != last_error && self.channel == Channel::Control {
-                        let (peer, address) = (self.peer.0, &self.address);
+                        let (peer, address) = (self.peer.0, self.endpoint.borrow().address.clone());
                         tracing::info!(peer, address, error, "cannot connect to a peer");
                     }
                     last_error = error;
@@ -244,14 +267,24 @@ impl Link {
     }
 
     async fn dial(self: Arc<Self>) -> io::Result<Stream> {
-        let socket = connect_to_host(&self.address).await?;
-        // The verifier checks the pinned key and ignores the name.
-        let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.connector.connect(name, wrap_socket(socket)).await;
-        let stream = stream.inspect_err(|error| self.diagnose_handshake(error))?;
-        self.tls
-            .get_channel(stream.get_ref().1)
-            .ok_or_else(|| io::Error::other("the server named no channel"))?;
-        Ok(stream.into())
+        let endpoint = self.endpoint.borrow().clone();
+        let stream = self.tls.dial(&endpoint, &self.protocol).await;
+        stream.inspect_err(|error| self.diagnose_handshake(error))
+    }
+}
+
+impl Inbound for Link {
+    fn get_client_key(&self) -> PublicKey {
+        self.endpoint.borrow().public_key
+    }
+
+    fn accept_stream(self: Arc<Self>, mut stream: Stream) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async move {
+            self.record_inbound_handshake();
+            // Of a peer's overlapping attempts, only the one that it keeps sends the opening frame.
+            read_opening_frame(&mut stream).await?;
+            (stream.get_mut().0.get_mut()).move_to_runtime(&self.runtime)?;
+            self.accepted.send(stream).await.map_err(io::Error::other)
+        })
     }
 }

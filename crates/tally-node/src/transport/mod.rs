@@ -1,12 +1,12 @@
 //! Authenticated, lossy links to the other nodes.
 //!
-//! Each pair of nodes has two connections, so that a vote never waits behind a batch. Nothing is
+//! Each pair of nodes has two connections for each log, so that a vote never waits behind a batch. Nothing is
 //! retransmitted here: the replica repairs losses.
 
-mod acceptor;
 mod duplicates;
 mod frames;
 mod link;
+mod listener;
 mod queue;
 mod socket;
 #[cfg(test)]
@@ -18,20 +18,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{Committee, NodeId, NodeSet, PublicKey, ShardIndex};
 use tally_replica::Envelope;
-use tokio::net::TcpListener;
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
-use self::acceptor::Acceptor;
 use self::link::Link;
+pub(crate) use self::listener::PeerListener;
 use self::queue::{Frame, SendQueue};
 pub(crate) use self::thread::PeerThread;
-pub(crate) use self::tls::PeerTls;
+use self::tls::format_protocol_name;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
@@ -82,51 +79,64 @@ impl Channel {
     }
 }
 
-/// Sends messages to peers. Clones share the links.
+/// Where another process listens, and the key that it must have.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Endpoint {
+    pub public_key: PublicKey,
+    pub address: String,
+}
+
+/// Returns the ALPN name with which node `from` dials node `to`. That of a shard names both, since a
+/// firm's placement can list another firm's machine.
+fn format_link_name(
+    committee: &Committee,
+    shard: Option<ShardIndex>,
+    channel: Channel,
+    [from, to]: [NodeId; 2],
+) -> String {
+    let name = format_protocol_name(channel.name(), committee);
+    match shard {
+        None => name,
+        Some(shard) => format!("{name}/shard-{}/{from}/{to}", shard.0),
+    }
+}
+
+/// Sends messages to the peers of one log. Clones share the links.
 #[derive(Clone)]
 pub(crate) struct Transport {
     links: Arc<BTreeMap<(NodeId, Channel), Arc<Link>>>,
-    failed_handshakes: Counter,
     thread: std::thread::Thread,
 }
 
 impl Transport {
-    /// Starts to dial and accept peers on `thread`. Their messages go to `inbox`.
-    /// `address_overrides` replaces addresses of the committee file.
+    /// Starts to serve the links of `node` for the log of `shard`, or the control log, on `thread`.
+    /// The peers' messages go to `inbox`.
     pub fn start(
         thread: &PeerThread,
-        tls: PeerTls,
-        address_overrides: &BTreeMap<u8, String>,
-        listener: TcpListener,
+        listener: &PeerListener,
+        (node, shard): (NodeId, Option<ShardIndex>),
+        get_endpoint: impl Fn(NodeId) -> Endpoint,
         inbox: Arc<Inbox>,
         metrics: &Metrics,
-    ) -> Result<Self> {
+    ) -> Self {
         let _runtime_guard = thread.runtime.enter();
-        // A socket belongs to the runtime that registered it.
-        let listener = TcpListener::from_std(listener.into_std()?)?;
-        let (tls, has_messages) = (Arc::new(tls), Arc::new(Notify::new()));
+        let (committee, has_messages) = (&listener.committee, Arc::new(Notify::new()));
         tokio::spawn(wake_replica(has_messages.clone(), inbox.clone()));
-        let (mut links, mut peers) = (BTreeMap::new(), NodeSet::default());
-        let committee = &tls.committee;
-        for (peer, member) in committee.nodes().iter().zip(&committee.file().members) {
-            if Some(peer) == tls.node {
-                continue;
-            }
-            peers.insert(peer);
+        let mut links = BTreeMap::new();
+        for peer in committee.nodes().difference(node.into()).iter() {
             let bulk_down_since = Arc::new(Mutex::new(Some(Instant::now())));
             for channel in Channel::ALL {
                 let (accepted, accepted_receiver) = mpsc::channel(1);
                 let link = Arc::new(Link {
                     peer,
                     channel,
-                    address: address_overrides
-                        .get(&peer.0)
-                        .unwrap_or(&member.peer_address)
-                        .clone(),
-                    connector: Arc::new(tls.create_client_config(peer, channel)?).into(),
+                    is_selecting: node < peer,
+                    endpoint: watch::Sender::new(get_endpoint(peer)),
+                    protocol: format_link_name(committee, shard, channel, [node, peer]),
+                    runtime: thread.runtime.clone(),
                     queue: SendQueue::new(channel.send_queue_size()),
                     probe: Default::default(),
-                    tls: tls.clone(),
+                    tls: listener.tls.clone(),
                     accepted,
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
                     bulk_down_since: bulk_down_since.clone(),
@@ -137,19 +147,27 @@ impl Transport {
                     alarms: metrics.alarms.clone(),
                     redundant_dials: Default::default(),
                 });
+                listener.add_route(
+                    &format_link_name(committee, shard, channel, [peer, node]),
+                    &link,
+                );
                 tokio::spawn(link.clone().run(accepted_receiver));
                 links.insert((peer, channel), link);
             }
         }
-        let failed_handshakes = metrics.failed_handshakes.clone();
-        let transport = Self {
+        Self {
             links: Arc::new(links),
-            failed_handshakes,
             thread: thread.thread.clone(),
-        };
-        let acceptor = Acceptor::new(tls, peers, transport.clone())?;
-        tokio::spawn(Arc::new(acceptor).run(listener));
-        Ok(transport)
+        }
+    }
+
+    /// Reconnects each link whose endpoint has changed.
+    pub fn set_endpoints(&self, get_endpoint: impl Fn(NodeId) -> Endpoint) {
+        for link in self.links.values() {
+            let endpoint = get_endpoint(link.peer);
+            (link.endpoint)
+                .send_if_modified(|current| std::mem::replace(current, endpoint) != *current);
+        }
     }
 
     fn get_link(&self, peer: NodeId, channel: Channel) -> Option<&Arc<Link>> {

@@ -7,6 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 
 /// rustls asks the socket for only a few kilobytes at a time. See `journal/transport.md`.
 const SOCKET_BUFFER_SIZE: usize = 128 << 10;
@@ -16,7 +17,7 @@ const SOCKET_BUFFER_SIZE: usize = 128 << 10;
 const BULK_WINDOW_SIZE: i32 = 2_000_000;
 
 /// A connection to a peer.
-pub(super) type Stream = tokio_rustls::TlsStream<BufReader<DelayedAckSocket>>;
+pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<DelayedAckSocket>>;
 
 pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
     BufReader::with_capacity(SOCKET_BUFFER_SIZE, DelayedAckSocket(socket))
@@ -25,7 +26,7 @@ pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
 /// Linux acknowledges a small segment as soon as it is read, unless the connection carries replies.
 /// Clearing `TCP_QUICKACK` lets two messages share an acknowledgement. The kernel sets the option
 /// again by itself, so it is cleared before each read. See `journal/host-costs.md`.
-pub(super) struct DelayedAckSocket(TcpStream);
+pub(crate) struct DelayedAckSocket(TcpStream);
 
 /// A second descriptor of a connection, through which another thread sees its send queue. It keeps the
 /// connection open.
@@ -52,7 +53,14 @@ impl SendProbe {
 }
 
 impl DelayedAckSocket {
-    pub fn create_probe(&self) -> io::Result<SendProbe> {
+    /// Registers the socket with `runtime`, so that its packets no longer wake the listener's thread.
+    pub(super) fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
+        let _runtime_guard = runtime.enter();
+        self.0 = TcpStream::from_std(self.0.as_fd().try_clone_to_owned()?.into())?;
+        Ok(())
+    }
+
+    pub(super) fn create_probe(&self) -> io::Result<SendProbe> {
         self.0.as_fd().try_clone_to_owned().map(SendProbe)
     }
 

@@ -4,12 +4,13 @@ use rustls::pki_types::ServerName;
 use tally_protocol::{Committee, RoundId};
 use tally_replica::{Event, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::tls::PeerTls;
 use super::*;
 use crate::inbox::Input;
 use crate::test_support::{create_batch, create_committee, create_key};
@@ -18,11 +19,24 @@ use crate::test_support::{create_batch, create_committee, create_key};
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 const KEY_NUMBERS: [u8; 3] = [1, 2, 3];
 
-struct Endpoint {
+struct TestNode {
     transport: Transport,
     inbox: Arc<Inbox>,
     address: SocketAddr,
-    _thread: PeerThread,
+    /// The log's and the listener's.
+    _threads: [PeerThread; 2],
+}
+
+fn create_tls(key_number: u8) -> PeerTls {
+    PeerTls::new(&create_key(key_number)).unwrap()
+}
+
+/// Returns a configuration that accepts node 1 on both channels of `committee`.
+fn create_server_config(tls: &PeerTls, committee: &Committee) -> rustls::ServerConfig {
+    let mut config = tls.create_server_config(vec![create_key(1).public_key()], "");
+    let format_name = |channel: Channel| format_protocol_name(channel.name(), committee).into();
+    config.alpn_protocols = Channel::ALL.map(format_name).into();
+    config
 }
 
 async fn bind_loopback() -> TcpListener {
@@ -40,29 +54,46 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
         .expect("the condition never held");
 }
 
-impl Endpoint {
+impl TestNode {
     fn start(node: u8, listener: TcpListener, peers: &[(u8, SocketAddr)]) -> Self {
-        let addresses = peers
-            .iter()
-            .map(|(peer, address)| (*peer, address.to_string()))
-            .collect();
-        let (inbox, address) = (Arc::new(Inbox::default()), listener.local_addr().unwrap());
-        let committee = create_committee(&KEY_NUMBERS, 1);
-        let tls = PeerTls::new(&committee, &create_key(node)).unwrap();
-        let thread = PeerThread::start().unwrap();
+        Self::start_log(node, node, None, listener, peers)
+    }
+
+    /// Starts the links of `node` for `shard`, in a process with the key `key_number`.
+    fn start_log(
+        node: u8,
+        key_number: u8,
+        shard: Option<ShardIndex>,
+        socket: TcpListener,
+        peers: &[(u8, SocketAddr)],
+    ) -> Self {
+        let (inbox, address) = (Arc::new(Inbox::default()), socket.local_addr().unwrap());
+        let (committee, metrics) = (create_committee(&KEY_NUMBERS, 1), Metrics::new());
+        let listener = PeerListener::new(&committee, &create_key(key_number), &metrics).unwrap();
+        let get_endpoint = |peer: NodeId| {
+            let member = committee.get_member(peer).unwrap();
+            let entry = peers.iter().find(|entry| entry.0 == peer.0);
+            Endpoint {
+                public_key: member.public_key,
+                address: entry.map_or(member.peer_address.clone(), |entry| entry.1.to_string()),
+            }
+        };
+        let threads = [(); 2].map(|()| PeerThread::start().unwrap());
+        let log = (NodeId(node), shard);
         let transport = Transport::start(
-            &thread,
-            tls,
-            &addresses,
-            listener,
+            &threads[0],
+            &listener,
+            log,
+            get_endpoint,
             inbox.clone(),
-            &Metrics::new(),
+            &metrics,
         );
+        listener.start(&threads[1], socket).unwrap();
         Self {
-            transport: transport.unwrap(),
+            transport,
             inbox,
             address,
-            _thread: thread,
+            _threads: threads,
         }
     }
 
@@ -98,21 +129,20 @@ impl Endpoint {
         committee: &Committee,
         server: u8,
     ) -> std::io::Result<TlsStream<TcpStream>> {
-        self.connect_with(
-            &PeerTls::new(committee, &create_key(key_number)).unwrap(),
-            server,
-        )
-        .await
+        self.connect_with(&create_tls(key_number), committee, server)
+            .await
     }
 
     async fn connect_with(
         &self,
         tls: &PeerTls,
+        committee: &Committee,
         server: u8,
     ) -> std::io::Result<TlsStream<TcpStream>> {
-        let config = tls
-            .create_client_config(NodeId(server), Channel::Control)
-            .unwrap();
+        let config = tls.create_client_config(
+            create_key(server).public_key(),
+            &format_protocol_name("control", committee),
+        );
         let socket = TcpStream::connect(self.address).await?;
         let name = ServerName::from(self.address.ip());
         let mut stream = TlsConnector::from(Arc::new(config))
@@ -125,9 +155,9 @@ impl Endpoint {
 }
 
 /// Returns node 2, and node 1 once it can send to node 2.
-async fn start_pair() -> (Endpoint, Endpoint) {
-    let receiver = Endpoint::start(2, bind_loopback().await, &[]);
-    let sender = Endpoint::start(1, bind_loopback().await, &[(2, receiver.address)]);
+async fn start_pair() -> (TestNode, TestNode) {
+    let receiver = TestNode::start(2, bind_loopback().await, &[]);
+    let sender = TestNode::start(1, bind_loopback().await, &[(2, receiver.address)]);
     sender.wait_for_connections(2).await;
     (receiver, sender)
 }
@@ -183,7 +213,7 @@ async fn paused_peer_delivers_control_messages_and_no_batch() {
 
 #[tokio::test]
 async fn only_the_pinned_keys_and_committee_complete_a_handshake() {
-    let node = Endpoint::start(2, bind_loopback().await, &[]);
+    let node = TestNode::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);
     assert!(
         node.connect_as(9, &committee, 2).await.is_err(),
@@ -208,18 +238,17 @@ async fn only_the_pinned_keys_and_committee_complete_a_handshake() {
 
 #[tokio::test]
 async fn public_key_without_its_private_key_is_refused() {
-    let node = Endpoint::start(2, bind_loopback().await, &[]);
+    let node = TestNode::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);
-    let [honest, mut impostor] =
-        [1, 9].map(|number| PeerTls::new(&committee, &create_key(number)).unwrap());
+    let [honest, mut impostor] = [1, 9].map(create_tls);
     Arc::make_mut(&mut impostor.key).cert = honest.key.cert.clone();
-    assert!(node.connect_with(&impostor, 2).await.is_err());
-    assert!(node.connect_with(&honest, 2).await.is_ok());
+    assert!(node.connect_with(&impostor, &committee, 2).await.is_err());
+    assert!(node.connect_with(&honest, &committee, 2).await.is_ok());
 }
 
 #[tokio::test]
 async fn oversize_or_undecodable_frame_closes_the_connection() {
-    let node = Endpoint::start(2, bind_loopback().await, &[]);
+    let node = TestNode::start(2, bind_loopback().await, &[]);
     let oversize = (Envelope::MAX_CONTROL_SIZE as u32 + 1).to_le_bytes();
     for bytes in [&oversize[..], &[3, 0, 0, 0, 9, 9, 9]] {
         let mut stream = node
@@ -278,9 +307,9 @@ async fn stalled_replica_bounds_both_ends_and_does_not_block_control_messages() 
 
 #[tokio::test]
 async fn link_is_replaced_after_a_partition_that_closes_no_socket() {
-    let receiver = Endpoint::start(2, bind_loopback().await, &[]);
+    let receiver = TestNode::start(2, bind_loopback().await, &[]);
     let proxy = bind_loopback().await;
-    let sender = Endpoint::start(
+    let sender = TestNode::start(
         1,
         bind_loopback().await,
         &[(2, proxy.local_addr().unwrap())],
@@ -330,7 +359,7 @@ async fn link_is_replaced_after_a_partition_that_closes_no_socket() {
 #[tokio::test]
 async fn failed_attempt_is_not_replaced_early_while_another_is_pending() {
     let (listener, start) = (bind_loopback().await, std::time::Instant::now());
-    let _node = Endpoint::start(
+    let _node = TestNode::start(
         1,
         bind_loopback().await,
         &[(2, listener.local_addr().unwrap())],
@@ -356,10 +385,10 @@ async fn failed_attempt_is_not_replaced_early_while_another_is_pending() {
 #[tokio::test]
 async fn handshake_of_sixteen_seconds_completes() {
     let (receiver, proxy) = (
-        Endpoint::start(2, bind_loopback().await, &[]),
+        TestNode::start(2, bind_loopback().await, &[]),
         bind_loopback().await,
     );
-    let sender = Endpoint::start(
+    let sender = TestNode::start(
         1,
         bind_loopback().await,
         &[(2, proxy.local_addr().unwrap())],
@@ -378,7 +407,7 @@ async fn handshake_of_sixteen_seconds_completes() {
     assert!(connection.is_ok(), "no attempt outlasted the handshake");
 }
 
-async fn exchange_messages(first: &Endpoint, second: &Endpoint) {
+async fn exchange_messages(first: &TestNode, second: &TestNode) {
     for (sender, receiver, [from, to]) in [(first, second, [1, 2]), (second, first, [2, 1])] {
         sender.wait_for_connections(to).await;
         let envelope = wrap(Message::GetCommit(1));
@@ -402,7 +431,7 @@ async fn either_end_reconnects_after_a_restart() {
         let listener = listeners[index].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
         let listener = TcpListener::from_std(listener).unwrap();
-        Endpoint::start(index as u8 + 1, listener, &peers)
+        TestNode::start(index as u8 + 1, listener, &peers)
     };
     let mut nodes = vec![start_node(0), start_node(1)];
     exchange_messages(&nodes[0], &nodes[1]).await;
@@ -427,11 +456,14 @@ async fn either_end_reconnects_after_a_restart() {
 fn protocol_names_match_the_specification() {
     let committee = create_committee(&KEY_NUMBERS, 1);
     let fingerprint = committee.id().0.map(|byte| format!("{byte:02x}")).concat();
-    let tls = PeerTls::new(&committee, &create_key(1)).unwrap();
     for (channel, name) in [(Channel::Control, "control"), (Channel::Bulk, "bulk")] {
-        let expected = [format!("tally/4/{name}/{fingerprint}").into_bytes()];
-        let config = tls.create_client_config(NodeId(2), channel).unwrap();
-        assert_eq!(config.alpn_protocols, expected);
+        let format_name =
+            |shard| format_link_name(&committee, shard, channel, [NodeId(1), NodeId(2)]);
+        assert_eq!(format_name(None), format!("tally/5/{name}/{fingerprint}"));
+        assert_eq!(
+            format_name(Some(ShardIndex(3))),
+            format!("tally/5/{name}/{fingerprint}/shard-3/1/2")
+        );
     }
 }
 
@@ -439,8 +471,7 @@ fn protocol_names_match_the_specification() {
 #[tokio::test]
 async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
     let committee = create_committee(&KEY_NUMBERS, 1);
-    let create_tls = |number| PeerTls::new(&committee, &create_key(number)).unwrap();
-    let create_config = |tls: PeerTls| tls.create_server_config(NodeId(1).into()).unwrap();
+    let create_config = |tls: PeerTls| create_server_config(&tls, &committee);
     let mut impostor = create_tls(3);
     Arc::make_mut(&mut impostor.key).cert = create_tls(2).key.cert.clone();
     let mut without_protocol = create_config(create_tls(2));
@@ -454,7 +485,7 @@ async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
     for (description, config, expected) in cases {
         let listener = bind_loopback().await;
         let peers = [(2, listener.local_addr().unwrap())];
-        let _dialler = Endpoint::start(1, bind_loopback().await, &peers);
+        let _dialler = TestNode::start(1, bind_loopback().await, &peers);
         let acceptor = TlsAcceptor::from(Arc::new(config));
         // The dialler abandons a slow attempt once another has succeeded, so several are tried.
         let mut is_opened = false;
@@ -483,12 +514,12 @@ async fn connection_from_the_higher_number_never_replaces_a_working_one() {
 
 #[tokio::test]
 async fn higher_number_that_cannot_be_dialled_connects_by_itself() {
-    let lower = Endpoint::start(1, bind_loopback().await, &[]);
-    let higher = Endpoint::start(2, bind_loopback().await, &[(1, lower.address)]);
+    let lower = TestNode::start(1, bind_loopback().await, &[]);
+    let higher = TestNode::start(2, bind_loopback().await, &[(1, lower.address)]);
     exchange_messages(&lower, &higher).await;
 }
 
-async fn wait_for_alarm(endpoint: &Endpoint, peer: u8, kind: tally_protocol::api::AlarmKind) {
+async fn wait_for_alarm(endpoint: &TestNode, peer: u8, kind: tally_protocol::api::AlarmKind) {
     let link = endpoint
         .transport
         .get_link(NodeId(peer), Channel::Control)
@@ -508,8 +539,8 @@ async fn second_machine_with_one_identity_raises_an_alarm_whichever_side_dials()
     let kind = tally_protocol::api::AlarmKind::DuplicateIdentity;
     let ((acceptor, _first), (_second, dialler)) = (start_pair().await, start_pair().await);
     let _twins = [
-        Endpoint::start(1, bind_loopback().await, &[(2, acceptor.address)]),
-        Endpoint::start(2, bind_loopback().await, &[(1, dialler.address)]),
+        TestNode::start(1, bind_loopback().await, &[(2, acceptor.address)]),
+        TestNode::start(2, bind_loopback().await, &[(1, dialler.address)]),
     ];
     wait_for_alarm(&acceptor, 1, kind).await;
     wait_for_alarm(&dialler, 2, kind).await;
@@ -518,15 +549,13 @@ async fn second_machine_with_one_identity_raises_an_alarm_whichever_side_dials()
 #[tokio::test]
 async fn peer_with_another_committee_file_raises_an_alarm() {
     let listener = bind_loopback().await;
-    let node = Endpoint::start(
+    let node = TestNode::start(
         1,
         bind_loopback().await,
         &[(2, listener.local_addr().unwrap())],
     );
-    let tls = PeerTls::new(&create_committee(&KEY_NUMBERS, 2), &create_key(2)).unwrap();
-    let acceptor = TlsAcceptor::from(Arc::new(
-        tls.create_server_config(NodeId(1).into()).unwrap(),
-    ));
+    let config = create_server_config(&create_tls(2), &create_committee(&KEY_NUMBERS, 2));
+    let acceptor = TlsAcceptor::from(Arc::new(config));
     let refuse_all = async {
         while acceptor
             .accept(listener.accept().await.unwrap().0)
@@ -538,6 +567,53 @@ async fn peer_with_another_committee_file_raises_an_alarm() {
         () = wait_for_alarm(&node, 2, tally_protocol::api::AlarmKind::IncompatiblePeer) => {}
         () = refuse_all => panic!("a handshake between two committees succeeded"),
     }
+}
+
+/// Gives every peer of `node` the machine with the key `key_number` at `address`.
+fn set_machine(node: &TestNode, key_number: u8, address: SocketAddr) {
+    node.transport.set_endpoints(|_| Endpoint {
+        public_key: create_key(key_number).public_key(),
+        address: address.to_string(),
+    });
+}
+
+/// Node 3 also claims the machine of node 2.
+#[tokio::test]
+async fn shard_link_follows_its_placement_and_no_other_firm_can_claim_the_machine() {
+    let shard = Some(ShardIndex(1));
+    let node = TestNode::start_log(1, 1, shard, bind_loopback().await, &[]);
+    let mut machines = Vec::new();
+    for key_number in [8, 9] {
+        let machine = TestNode::start_log(2, key_number, shard, bind_loopback().await, &[]);
+        set_machine(&node, key_number, machine.address);
+        if !machines.is_empty() {
+            let events = node.receive_events(1).await;
+            assert!(matches!(events[..], [(Event::Disconnected(NodeId(2)), _)]));
+        }
+        exchange_messages(&node, &machine).await;
+        let link = node
+            .transport
+            .get_link(NodeId(3), Channel::Control)
+            .unwrap();
+        let endpoint = link.endpoint.borrow().clone();
+        assert!(link.tls.dial(&endpoint, &link.protocol).await.is_err());
+        assert!(link.alarms.list_active().is_empty());
+        machines.push(machine);
+    }
+}
+
+#[tokio::test]
+async fn listener_reports_another_committee_with_an_alert() {
+    let node = TestNode::start(2, bind_loopback().await, &[]);
+    let result = node
+        .connect_as(1, &create_committee(&KEY_NUMBERS, 2), 2)
+        .await;
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("NoApplicationProtocol")
+    );
 }
 
 /// Returns a heartbeat of a peer that hears its receiver.
@@ -554,8 +630,8 @@ fn create_heartbeat() -> Envelope {
 
 #[tokio::test]
 async fn peer_without_a_bulk_connection_is_reported_and_stays_a_voter() {
-    let receiver = Endpoint::start(3, bind_loopback().await, &[]);
-    let sender = Endpoint::start(2, bind_loopback().await, &[(3, receiver.address)]);
+    let receiver = TestNode::start(3, bind_loopback().await, &[]);
+    let sender = TestNode::start(2, bind_loopback().await, &[(3, receiver.address)]);
     sender.wait_for_connections(3).await;
     receiver.wait_for_connections(2).await;
     sleep(BULK_RECONNECTION_TIMEOUT).await;

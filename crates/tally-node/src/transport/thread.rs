@@ -1,4 +1,4 @@
-//! The one thread that serves all peer connections.
+//! The one thread that serves all peer connections of a log.
 //!
 //! A wake-up costs more than handling a vote, so the thread lets packets accumulate briefly between
 //! two reads. It never delays a send. See `journal/host-costs.md`.
