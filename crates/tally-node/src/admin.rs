@@ -34,6 +34,8 @@ use tally_replica::BatchSource;
 use crate::api::Api;
 use crate::http::{Connection, HttpError, HttpResult, refuse_unknown_route};
 use crate::inbox::Priority;
+use crate::machine_status::list_machines;
+pub use crate::machine_status::{MachineReport, MachineStatus, ShardStatus};
 use crate::network::run_blocking;
 pub use crate::storage::DiskStatus;
 use crate::storage::{BatchIndex, get_available_bytes};
@@ -68,6 +70,10 @@ pub struct AdminStatus {
     pub node: NodeStatus,
     /// What only the operator sees.
     pub disk: DiskStatus,
+    /// All of the firm's machines on its coordinator, and only this one elsewhere.
+    pub machines: Vec<MachineReport>,
+    /// On a further machine, whether it is connected to its coordinator.
+    pub is_coordinator_connected: Option<bool>,
 }
 
 pub(crate) struct Admin {
@@ -149,12 +155,17 @@ fn find_round_obstacle(status: &NodeStatus) -> Option<String> {
 
 async fn get_status(State(admin): State<Arc<Admin>>) -> HttpResult<Json<AdminStatus>> {
     let node = admin.get_node_status().await?;
-    let disk = run_blocking(move || admin.get_disk_status()).await?;
-    Ok(Json(AdminStatus { node, disk }))
+    let (firm, api) = (admin.api.firm.clone(), admin.api.clone());
+    Ok(Json(AdminStatus {
+        node,
+        disk: run_blocking(move || admin.get_disk_status()).await?,
+        machines: run_blocking(move || list_machines(&api)).await,
+        is_coordinator_connected: (!firm.is_coordinator()).then(|| !firm.list_links().is_empty()),
+    }))
 }
 
 async fn get_metrics(State(admin): State<Arc<Admin>>) -> HttpResult<impl IntoResponse> {
-    let Json(AdminStatus { node, disk }) = get_status(State(admin.clone())).await?;
+    let Json(AdminStatus { node, disk, .. }) = get_status(State(admin.clone())).await?;
     let text = admin
         .api
         .metrics
@@ -224,7 +235,7 @@ async fn post_command(
                 .api
                 .inbox
                 .call(Priority::High, move |current| {
-                    current.replica.approve(digest)
+                    current.get_control()?.approve(digest)
                 })
                 .await??;
             tracing::info!(proposal = %digest, "the operator approved a proposal");
@@ -232,7 +243,7 @@ async fn post_command(
         Command::ApproveSuccessor(candidate) => {
             let digest = *candidate.digest();
             let call = (admin.api.inbox).call(Priority::High, move |current| {
-                current.replica.approve_successor(candidate)
+                current.get_control()?.approve_successor(candidate)
             });
             call.await??;
             tracing::info!(succession = %digest, "the operator approved a successor");

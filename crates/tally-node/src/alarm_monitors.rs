@@ -12,12 +12,14 @@ use crate::api::Api;
 use crate::clock::get_wall_time;
 use crate::http::ApiCertificate;
 use crate::network::run_blocking;
+use crate::setup::find_own_entry;
 
 /// Checks the certificate periodically against the committee file on disk, whose pins can change.
+/// `keys` are those of the firm and of this process.
 pub(crate) async fn monitor_certificate(
     certificate: Arc<ApiCertificate>,
     config: NodeConfig,
-    public_key: PublicKey,
+    keys: (PublicKey, PublicKey),
     alarms: Alarms,
 ) {
     loop {
@@ -25,10 +27,7 @@ pub(crate) async fn monitor_certificate(
         let alarm = run_blocking(move || {
             // A successor's file can give this node another number.
             let committee = config.load_committee().ok()?;
-            certificate.find_alarm(
-                committee.get_member(committee.find_node(&public_key)?)?,
-                get_wall_time(),
-            )
+            certificate.find_alarm(&find_own_entry(&config, &committee, keys)?, get_wall_time())
         });
         if let Some(alarm) = alarm.await {
             alarms.raise(alarm);
@@ -81,7 +80,7 @@ mod tests {
         tokio::spawn(monitor_certificate(
             ApiCertificate::load(&certificate_path, &key_path).unwrap(),
             NodeConfig::new(committee_path, address, address),
-            create_key(1).public_key(),
+            (create_key(1).public_key(), create_key(1).public_key()),
             alarms.clone(),
         ));
         let deadline = Instant::now() + Duration::from_secs(120);

@@ -5,8 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{Committee, RoundId, Signed, SigningKey};
-use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Replica};
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Driver, Replica};
 
 use crate::responder::Responders;
 use crate::storage::{BatchIndex, Cache, ReadTimer, Writer};
@@ -15,13 +16,25 @@ const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
 
 /// The replica of the current round, and what serves only it.
 pub(crate) struct CurrentRound {
-    pub replica: Replica,
+    pub replica: Driver,
     pub batches: Arc<RoundBatches>,
     pub data_writer: Writer,
     pub key_writer: Writer,
     pub cache_writer: Writer<()>,
     /// Dropping a responder tells its client to retry.
     pub responders: Responders,
+}
+
+impl CurrentRound {
+    /// Returns the replica of the control log.
+    pub fn get_control(&mut self) -> Result<&mut Replica, ApiError> {
+        (self.replica.as_control_mut()).ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::WrongShard,
+                "only the coordinator takes this request",
+            )
+        })
+    }
 }
 
 impl Drop for CurrentRound {

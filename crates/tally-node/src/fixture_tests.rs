@@ -152,7 +152,7 @@ fn every_stored_record_loads() {
         let NodeSetup {
             config,
             committee,
-            identity,
+            key: identity,
             ..
         } = NodeSetup::load(fixture.config.clone()).unwrap();
         let (keys, data) = (&config.key_directory, &config.data_directory);
@@ -227,7 +227,7 @@ fn node_resumes_its_round_and_serves_the_ended_one() {
         let committee = setup.committee.clone();
         // From version 3 on, the bidder list is private, and a fixture has the first carrier's key.
         let carrier_key = read_key_file(&fixture.directory.path().join("carrier.key")).ok();
-        let node_key = Some(setup.identity.clone());
+        let node_key = Some(setup.key.clone());
         let get_path = |resource: &str, key: &Option<SigningKey>| {
             let document = Document::new(&committee, RoundId(1), resource);
             match key {

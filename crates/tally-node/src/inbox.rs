@@ -1,4 +1,4 @@
-//! The queue in front of the replica's thread.
+//! The queue in front of one log's replica thread.
 //!
 //! It has no bound of its own. Each input from outside carries a permit of its sender's allowance,
 //! which is returned when the replica has handled the input.
@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
-use tally_protocol::RoundId;
 use tally_protocol::api::{ApiError, ErrorCode};
+use tally_protocol::{RoundId, ShardIndex};
 use tally_replica::{Authentication, Event, Request};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
@@ -45,6 +45,10 @@ pub(crate) enum Input {
     /// An event that only the replica of this round may get.
     Local(RoundId, Event),
     Request(ClientRequest),
+    /// The [`Firm`](crate::firm::Firm) has a new report of the coordinator, or a new plan.
+    ControlChanged,
+    /// It has a new report of this shard.
+    ShardChanged(ShardIndex),
     /// A function to run on the replica's thread.
     Call(Box<dyn FnOnce(&mut CurrentRound) + Send>),
     /// Stops the node, cleanly or with an error.
@@ -109,8 +113,11 @@ impl Inbox {
             }
         };
         self.push(priority, Input::Call(Box::new(call)));
-        receiver
-            .await
-            .map_err(|_| ApiError::new(ErrorCode::NotAvailable, "the node is stopping"))
+        receiver.await.map_err(|_| {
+            ApiError::new(
+                ErrorCode::NotAvailable,
+                "the node is stopping, or the shard has no open round",
+            )
+        })
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! | Threads | Job |
 //! |---|---|
-//! | `replica` | Feeds the replica its events, and dispatches its actions. It blocks only between rounds. |
+//! | `replica` | One for each log. Feeds the replica its events, and dispatches its actions. It blocks only between rounds. |
 //! | `key-writer`, `data-writer` | Write and sync one directory each, with group commit. |
 //! | `batch-reader` | Read the stored batches that peers ask for. |
-//! | `worker` | Run the replica's jobs, at a lower priority than all other threads. |
-//! | `peers` | Serves all peer connections. A `peer-decoder` thread parses each frame above 1 MiB. |
+//! | `worker` | Run the jobs of all logs, at a lower priority than all other threads. |
+//! | `peers` | One for each log's peer connections, and one for the links to the firm's other machines. A `peer-decoder` thread parses each frame above 1 MiB. |
 //! | `timings` | Samples the node's state for the round's report. |
 //! | `network` | Serve the public API and the admin API. |
 
@@ -21,17 +21,20 @@ mod benchmarks;
 mod clock;
 mod config;
 mod current_round;
+mod firm;
 #[cfg(test)]
 mod fixture_tests;
 mod host;
 mod http;
 mod inbox;
+mod machine_status;
 mod memory;
 mod metrics;
 mod network;
 mod node;
 mod prefault;
 mod responder;
+mod setup;
 mod shards;
 mod storage;
 mod succession;
@@ -49,7 +52,8 @@ pub use config::{
 };
 pub use memory::MemoryState;
 pub use network::get_crypto_provider;
-pub use node::{Node, NodeSetup};
+pub use node::Node;
+pub use setup::NodeSetup;
 pub use storage::{StoredRound, SuccessionKeys, get_available_bytes};
 
 /// The version of this software.

@@ -12,7 +12,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tally_protocol::api::timings::{Activity, Span};
 use tally_protocol::api::{AlarmKind, ApiError, ErrorCode, NodeStatus, PeerStatus};
-use tally_protocol::{Answer, Answers, NodeId, Reason};
+use tally_protocol::{Answer, Answers, NodeId, Reason, ShardIndex};
 use tally_replica::Directory;
 
 use crate::alarms::Alarms;
@@ -33,6 +33,8 @@ pub(crate) struct LinkMetrics {
 /// What the node counts as it runs. Clones share the values.
 #[derive(Clone)]
 pub(crate) struct Metrics {
+    /// The shard whose log these count for, unless that is the control log.
+    shard: Option<ShardIndex>,
     pub alarms: Alarms,
     /// One for each [`Directory`].
     pub write_timers: [WriteTimer; 2],
@@ -81,6 +83,7 @@ impl Metrics {
             };
         }
         let metrics = Self {
+            shard: None,
             alarms: Alarms::default(),
             write_timers: Default::default(),
             read_timer: ReadTimer::default(),
@@ -132,6 +135,26 @@ impl Metrics {
         };
         metrics.create_series();
         metrics
+    }
+
+    /// Returns the same metrics, with timers of their own and a label on those of links and syncs.
+    pub fn create_for_shard(&self, shard: ShardIndex) -> Self {
+        Self {
+            shard: Some(shard),
+            write_timers: Default::default(),
+            read_timer: ReadTimer::default(),
+            ..self.clone()
+        }
+    }
+
+    fn add_shard_label(&self, mut labels: Labels) -> Labels {
+        labels.extend(self.shard.map(|shard| ("shard", shard.to_string())));
+        labels
+    }
+
+    /// Returns whether a write or a read of this log has waited too long.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.write_timers.iter().any(WriteTimer::is_stalled) || self.read_timer.is_stalled()
     }
 
     /// An alert on an increase misses the first event of a series that did not exist before.
@@ -197,7 +220,10 @@ impl Metrics {
     }
 
     pub fn get_link_metrics(&self, peer: NodeId, channel: &str) -> LinkMetrics {
-        let labels = vec![("peer", peer.to_string()), ("channel", channel.to_owned())];
+        let labels = self.add_shard_label(vec![
+            ("peer", peer.to_string()),
+            ("channel", channel.to_owned()),
+        ]);
         LinkMetrics {
             is_connected: self.connected_links.get_or_create(&labels).clone(),
             sent_bytes: self.sent_bytes.get_or_create(&labels).clone(),
@@ -207,7 +233,8 @@ impl Metrics {
     }
 
     pub fn get_sync_histogram(&self, directory: Directory) -> Histogram {
-        let labels = vec![("directory", format!("{directory:?}").to_lowercase())];
+        let labels =
+            self.add_shard_label(vec![("directory", format!("{directory:?}").to_lowercase())]);
         self.sync_seconds.get_or_create(&labels).clone()
     }
 

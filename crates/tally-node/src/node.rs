@@ -6,102 +6,37 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tally_protocol::api::Alarm;
-use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, NodeId, RoundId, SigningKey};
+use tally_protocol::{NodeId, RoundId, SigningKey};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
 
 use crate::admin::Admin;
 use crate::alarm_monitors::{monitor_certificate, monitor_key_generation};
 use crate::api::{Api, Role};
 use crate::authenticator::Authenticator;
-use crate::backfill::{Backfill, Inventory};
+use crate::backfill::Inventory;
 use crate::clock::get_wall_time;
 use crate::config::{ApiConfig, NodeConfig};
-use crate::host::Host;
+use crate::firm::{Firm, Planner, Slots, read_plan_file, start_links};
+use crate::host::{Host, Log, Resources, run_machine};
 use crate::http::{ApiCertificate, HttpMetrics, Server};
 use crate::inbox::Inbox;
 use crate::memory::{MemoryState, monitor_memory};
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
+use crate::setup::NodeSetup;
 use crate::storage::Storage;
 use crate::timings::Recorder;
-use crate::transport::{Endpoint, PeerListener, PeerThread, Transport};
-use crate::workers::Workers;
+use crate::transport::{PeerListener, PeerThread};
+use crate::workers::start_pool;
 
+const MAX_QUEUED_GOSSIP: usize = 128;
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
 const SUCCESSION_KEY_INTERVAL: Duration = Duration::from_secs(2);
 const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The file descriptors that API connections leave for peers, handshakes and storage.
 const RESERVED_DESCRIPTORS: u64 = 2048;
-
-/// A configuration, and the checked content of the files that it names.
-pub struct NodeSetup {
-    /// The configuration.
-    pub config: NodeConfig,
-    /// The committee, with the earlier ones that its file or the key directory has.
-    pub committee: Committee,
-    /// This node's identity.
-    pub identity: SigningKey,
-    /// This node's number in the committee.
-    pub node: NodeId,
-    api_tls: Option<Arc<ApiCertificate>>,
-}
-
-impl NodeSetup {
-    /// Reads and checks the files that `config` names. It changes nothing, and works beside a
-    /// running node.
-    pub fn load(config: NodeConfig) -> Result<Self> {
-        config.validate()?;
-        let committee = config.load_committee()?;
-        let chain = Storage::read_chain(&config.key_directory, &committee)?;
-        let committee = committee.continue_chain(&chain);
-        let identity = read_key_file(&config.identity_path())?;
-        let public_key = identity.public_key();
-        let node = committee.find_node(&public_key).with_context(|| {
-            format!(
-                "this node's public key {public_key} is not in {}",
-                config.committee.display()
-            )
-        })?;
-        Storage::check_owner(
-            [&config.key_directory, &config.data_directory],
-            &committee,
-            &identity,
-            config.abandoned_round.map(RoundId),
-        )?;
-        let tls_paths = config
-            .api
-            .tls_certificate
-            .as_ref()
-            .zip(config.api.tls_key.as_ref());
-        let api_tls = tls_paths
-            .map(|(certificate, key)| ApiCertificate::load(certificate, key))
-            .transpose()?;
-        Ok(Self {
-            config,
-            committee,
-            identity,
-            node,
-            api_tls,
-        })
-    }
-
-    /// Describes each succession key or key share that is exposed, or that the node could not erase.
-    pub fn list_key_file_problems(&self) -> Result<Vec<String>> {
-        let files = Storage::list_misconfigured_secrets(&self.config.key_directory)?.into_iter();
-        Ok(files
-            .map(|(path, error)| format!("{}: {error}", path.display()))
-            .collect())
-    }
-
-    /// Returns why clients refuse the API's certificate, or soon will.
-    pub fn find_certificate_alarm(&self) -> Option<Alarm> {
-        let member = self.committee.get_member(self.node)?;
-        self.api_tls.as_ref()?.find_alarm(member, get_wall_time())
-    }
-}
 
 fn create_runtime(config: &NodeConfig, core_count: usize) -> Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread()
@@ -130,14 +65,10 @@ fn start_api_tasks(
         tokio::spawn(monitor_certificate(
             certificate,
             config.clone(),
-            api.role.get_public_key(),
+            (api.role.get_public_key(), api.firm.process_key),
             api.metrics.alarms.clone(),
         ));
     }
-    tokio::spawn(monitor_key_generation(
-        api.clone(),
-        config.limits.key_generation_timeout_ms,
-    ));
     let api_listener = bind_listener("api_listen", config.api_listen)?;
     if let Some(address) = config.admin_listen {
         let admin = Admin {
@@ -169,22 +100,62 @@ fn start_api_tasks(
     Ok(())
 }
 
-fn start_backfill(
-    inventory: &Arc<Inventory>,
-    node: NodeId,
-    worker_count: usize,
-    inbox: &Arc<Inbox>,
-    transport: Transport,
-    storage: Arc<Storage>,
-) -> Result<Backfill> {
-    let send_message = move |peers, message| {
-        let round = storage.get_current_round();
-        transport.send(peers, &tally_replica::Envelope { round, message });
-    };
-    Backfill::start(inventory, node, worker_count, inbox, Arc::new(send_message))
+fn open_storage(setup: &NodeSetup) -> Result<Arc<Storage>> {
+    let (config, committee) = (&setup.config, &setup.committee);
+    let (key_directory, data_directory) = (&config.key_directory, &config.data_directory);
+    if let Some(coordinator) = &config.coordinator {
+        let firm = coordinator.public_key;
+        return Storage::open_machine(key_directory, data_directory, committee, firm).map(Arc::new);
+    }
+    let mut storage = Storage::open(key_directory, data_directory, committee, &setup.key)?;
+    storage.make_secrets_private()?;
+    if let Some(round) = config.abandoned_round {
+        storage.declare_abandonment(RoundId(round), get_wall_time())?;
+    }
+    if let Some(round) = config.unfinished_round {
+        storage.assert_abandonment(RoundId(round));
+    }
+    Ok(Arc::new(storage))
 }
 
-/// A running node. Dropping it stops it.
+/// Returns the API, and on a coordinator the control log, whose links start on `thread`.
+fn create_api(
+    resources: &Resources,
+    key: &SigningKey,
+    storage: Arc<Storage>,
+    thread: &PeerThread,
+) -> Result<(Arc<Api>, Option<Arc<Log>>)> {
+    let firm = &resources.firm;
+    let (committee, period) = (firm.committee.clone(), firm.get_retention_period());
+    let (role, inventory) = match &firm.config.coordinator {
+        None => (
+            Role::Coordinator(key.clone().into()),
+            Inventory::new(storage.clone(), committee, key.clone(), period),
+        ),
+        Some(coordinator) => (
+            Role::Machine(coordinator.public_key),
+            Inventory::for_shard(storage.clone(), committee, period),
+        ),
+    };
+    let inventory = Arc::new(inventory);
+    let start_log = || Log::start(resources, thread, storage.clone(), inventory.clone());
+    let control = firm.is_coordinator().then(start_log).transpose()?;
+    let authenticator = match &control {
+        Some(log) => log.authenticator.clone(),
+        None => Authenticator::start(&firm.inbox)?,
+    };
+    let api = Api::new(
+        firm,
+        role,
+        authenticator,
+        storage,
+        inventory,
+        resources.metrics.clone(),
+    );
+    Ok((api, control))
+}
+
+/// A running process of a node: its coordinator, or a further machine. Dropping it stops it.
 pub struct Node {
     inbox: Arc<Inbox>,
     replica_thread: Option<JoinHandle<Result<()>>>,
@@ -192,137 +163,109 @@ pub struct Node {
     api: Weak<Api>,
     max_buffered_bytes: usize,
     _recorder: Recorder,
-    _peer_thread: PeerThread,
+    _slots: SlotGuard,
+    _peer_threads: Vec<PeerThread>,
     runtime: Runtime,
+}
+
+/// Stops the slots, which the network runtime's tasks also refer to.
+struct SlotGuard(Arc<Slots>);
+
+impl Drop for SlotGuard {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
 }
 
 impl Node {
     /// Locks the directories, binds the listeners and starts all threads.
-    pub fn start(setup: NodeSetup) -> Result<Self> {
+    pub fn start(mut setup: NodeSetup) -> Result<Self> {
+        let (storage, api_config) = (open_storage(&setup)?, &mut setup.config.api);
+        api_config.max_connections = api_config.max_connections.min(raise_descriptor_limit());
         let NodeSetup {
-            mut config,
+            config,
             committee,
-            identity,
+            key,
             node,
-            api_tls,
-        } = setup;
-        let mut storage = Storage::open(
-            &config.key_directory,
-            &config.data_directory,
-            &committee,
-            &identity,
-        )?;
-        storage.make_secrets_private()?;
-        if let Some(round) = config.abandoned_round {
-            storage.declare_abandonment(RoundId(round), get_wall_time())?;
-        }
-        if let Some(round) = config.unfinished_round {
-            storage.assert_abandonment(RoundId(round));
-        }
-        let storage = Arc::new(storage);
-        config.api.max_connections = config.api.max_connections.min(raise_descriptor_limit());
+            ..
+        } = &setup;
         let core_count = tally_os::get_cpu_capacity().ceil() as usize;
-        let backend = config.get_backend()?;
         let worker_count = config.worker_count.unwrap_or(core_count);
-        let runtime = create_runtime(&config, core_count)?;
+        let runtime = create_runtime(config, core_count)?;
         let runtime_guard = runtime.enter();
+        let peer_socket = bind_listener("peer_listen", config.peer_listen)?;
 
-        let (inbox, metrics) = (Arc::new(Inbox::default()), Metrics::new());
-        let retention_period =
-            Duration::from_secs(u64::from(config.retention.period_days) * 86_400);
-        let inventory = Arc::new(Inventory::new(
-            storage.clone(),
-            committee.clone(),
-            identity.clone(),
-            retention_period,
-        ));
-        let authenticator = Authenticator::start(&inbox)?;
-        let api = Api::new(
-            &config.api,
-            (
-                committee.clone(),
-                Role::Coordinator(identity.clone().into()),
-            ),
-            (inbox.clone(), authenticator.clone()),
-            storage.clone(),
-            inventory.clone(),
-            metrics.clone(),
+        let (placements, granted_round) = read_plan_file(&config.key_directory, committee)?;
+        let firm = Firm::new(
+            config.clone(),
+            (committee.clone(), *node),
+            key.public_key(),
+            placements,
         );
-        let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
-        start_api_tasks(&config, node, &api, api_tls.as_ref())?;
-        tokio::spawn(monitor_succession_key(storage.clone(), identity.clone()));
-        tokio::spawn(enforce_retention(api.clone(), retention_period));
-        let peer_thread = PeerThread::start()?;
-        let listener = PeerListener::new(&committee, &identity, &metrics)?;
-        let get_endpoint = |peer: NodeId| {
-            let member = committee.get_member(peer).expect("the peer is a member");
-            Endpoint {
-                public_key: member.public_key,
-                address: (config.peer_addresses.get(&peer.0))
-                    .unwrap_or(&member.peer_address)
-                    .clone(),
-            }
+        let (metrics, (gossip, messages)) = (Metrics::new(), mpsc::channel(MAX_QUEUED_GOSSIP));
+        let resources = Resources {
+            firm: firm.clone(),
+            listener: PeerListener::new(committee, key, &metrics)?,
+            pool: start_pool(worker_count, &firm.inbox)?,
+            metrics,
+            gossip,
         };
-        let transport = Transport::start(
-            &peer_thread,
-            &listener,
-            (node, None),
-            get_endpoint,
-            inbox.clone(),
-            &metrics,
+        let mut peer_threads = vec![PeerThread::start()?];
+        let (api, control) = create_api(&resources, key, storage, &peer_threads[0])?;
+        let slots = SlotGuard(Slots::start(resources.clone())?);
+        start_api_tasks(config, *node, &api, setup.api_tls.as_ref())?;
+        tokio::spawn(slots.0.clone().follow_plan());
+        tokio::spawn(enforce_retention(api.clone(), firm.get_retention_period()));
+        if !config.machines.is_empty() {
+            peer_threads.push(PeerThread::start()?);
+        }
+        start_links(
+            &api,
+            &resources.listener,
+            &peer_threads[peer_threads.len() - 1],
         );
-        listener.start(&peer_thread, peer_listener)?;
-        drop(runtime_guard);
-        let recorder = Recorder::start(api.clone(), transport.clone())?;
+        resources.listener.start(&peer_threads[0], peer_socket)?;
+        let recorder = Recorder::start(api.clone(), control.clone())?;
 
+        let builder = std::thread::Builder::new().name("replica".to_owned());
+        let thread = if let Some(log) = control {
+            let configured = (setup.placement.clone(), granted_round);
+            let planner = Planner::new(&firm, key.clone(), configured, log.transport.clone());
+            let (planner, inbox) = (
+                planner.run(messages, slots.0.required_count.subscribe()),
+                firm.inbox.clone(),
+            );
+            tokio::spawn(async move { inbox.stop_node(planner.await) });
+            tokio::spawn(monitor_succession_key(log.storage.clone(), key.clone()));
+            tokio::spawn(monitor_key_generation(
+                api.clone(),
+                config.limits.key_generation_timeout_ms,
+            ));
+            let (host, identity) = (Host::start(&resources, &log)?, key.clone());
+            builder.spawn(|| host.run_control(identity))
+        } else {
+            let api = api.clone();
+            builder.spawn(move || run_machine(&api))
+        };
+        drop(runtime_guard);
         tracing::info!( %node, committee = %committee.id(),
             version = crate::VERSION,
             peer_listen = %config.peer_listen,
             api_listen = %config.api_listen,
             worker_count,
-            %backend,
+            backend = %config.get_backend()?,
+            is_coordinator = firm.is_coordinator(),
             "started the node"
         );
-
-        let backfill = start_backfill(
-            &inventory,
-            node,
-            worker_count,
-            &inbox,
-            transport.clone(),
-            storage.clone(),
-        )?;
-        let (policy, limits) = (config.policy, config.limits);
-        let host = Host {
-            config: tally_replica::Config {
-                committee: committee.without_chain(),
-                identity,
-                policy,
-                limits,
-                worker_count,
-                backend,
-            },
-            authenticator,
-            backfill,
-            inventory,
-            workers: Workers::start(worker_count, &inbox, &transport, &metrics)?,
-            storage,
-            inbox: inbox.clone(),
-            transport,
-            metrics,
-        };
-        let thread = std::thread::Builder::new()
-            .name("replica".to_owned())
-            .spawn(|| host.run());
-        let replica_thread = Some(thread.context("cannot start the replica thread")?);
         Ok(Self {
-            inbox,
-            replica_thread,
-            api_tls,
+            inbox: firm.inbox.clone(),
+            replica_thread: Some(thread.context("cannot start the replica thread")?),
+            api_tls: setup.api_tls.clone(),
             api: Arc::downgrade(&api),
             max_buffered_bytes: config.api.max_buffered_bytes,
             _recorder: recorder,
-            _peer_thread: peer_thread,
+            _slots: slots,
+            _peer_threads: peer_threads,
             runtime,
         })
     }

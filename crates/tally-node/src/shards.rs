@@ -48,13 +48,11 @@ pub(crate) struct Shards {
     links: RwLock<BTreeMap<ShardIndex, Arc<dyn ShardLink>>>,
     round: RwLock<Option<Arc<VerifiedRound>>>,
     /// Starts the slot that an ended round needs, if the placement assigns it to this process.
-    #[allow(dead_code, reason = "the host does not run shards yet")]
     pub slot_opener: OnceLock<Box<dyn Fn(ShardIndex) + Send + Sync>>,
     /// Called after a slot is removed, or its files of an ended round have changed.
     pub change_listener: OnceLock<Arc<dyn Fn() + Send + Sync>>,
 }
 
-#[allow(dead_code, reason = "the host does not run shards yet")]
 impl Shards {
     pub fn add_slot(&self, slot: Slot) {
         let shard = slot.shard().expect("the storage is a shard's");

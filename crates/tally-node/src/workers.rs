@@ -55,13 +55,28 @@ pub(crate) fn lower_priority(niceness: i32) -> Result<()> {
     Ok(())
 }
 
+/// Starts the threads that run the jobs of all logs. A panic stops the process through `inbox`.
+pub(crate) fn start_pool(worker_count: usize, inbox: &Arc<Inbox>) -> Result<Arc<ThreadPool>> {
+    let spawn_worker = |thread: ThreadBuilder| {
+        let run_worker = || lower_priority(WORKER_NICENESS).map(|()| thread.run());
+        (spawn_thread("worker", inbox, run_worker).map(drop)).map_err(std::io::Error::other)
+    };
+    let failed_inbox = inbox.clone();
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(worker_count)
+        .panic_handler(move |_| failed_inbox.stop_node(Err(anyhow!("the worker thread panicked"))))
+        .spawn_handler(spawn_worker)
+        .build()?;
+    Ok(Arc::new(pool))
+}
+
 /// The round, and the fields of [`tally_replica::Action::SendStored`].
 type StoredSend = (Arc<RoundBatches>, NodeId, BatchId, bool);
 
-/// The queues of both pools. The threads end when it is dropped.
+/// One log's access to the worker pool, and its reader threads, which end when it is dropped.
 pub(crate) struct Workers {
     /// A job can divide its work among these threads.
-    pool: ThreadPool,
+    pool: Arc<ThreadPool>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
     reads: Sender<StoredSend>,
@@ -69,23 +84,11 @@ pub(crate) struct Workers {
 
 impl Workers {
     pub fn start(
-        worker_count: usize,
+        pool: &Arc<ThreadPool>,
         inbox: &Arc<Inbox>,
         transport: &Transport,
         metrics: &Metrics,
     ) -> Result<Self> {
-        let spawn_worker = |thread: ThreadBuilder| {
-            let run_worker = || lower_priority(WORKER_NICENESS).map(|()| thread.run());
-            (spawn_thread("worker", inbox, run_worker).map(drop)).map_err(std::io::Error::other)
-        };
-        let failed_inbox = inbox.clone();
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(worker_count)
-            .panic_handler(move |_| {
-                failed_inbox.stop_node(Err(anyhow!("the worker thread panicked")))
-            })
-            .spawn_handler(spawn_worker)
-            .build()?;
         let (reads, read_receiver) = bounded::<StoredSend>(MAX_QUEUED_READS);
         for _ in 0..READER_COUNT {
             let (reads, transport) = (read_receiver.clone(), transport.clone());
@@ -109,11 +112,15 @@ impl Workers {
             })?;
         }
         Ok(Self {
-            pool,
+            pool: pool.clone(),
             inbox: inbox.clone(),
             metrics: Arc::new(metrics.clone()),
             reads,
         })
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.pool.current_num_threads()
     }
 
     pub fn queue_job(&self, batches: &Arc<RoundBatches>, job: Job) {

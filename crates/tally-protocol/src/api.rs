@@ -186,6 +186,8 @@ define_json! {
         ExecutionHalted,
         /// A quorum is live, but too few of its nodes hold key shares to decrypt the round.
         KeyShareShortage,
+        /// One of the firm's machines is not connected, or one of its shards does not run or has no quorum.
+        ShardUnavailable,
     }
 
     /// A condition that needs an operator.
@@ -395,7 +397,7 @@ impl NodeStatus {
 
 impl AlarmKind {
     /// Every kind.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::KeyGenerationStalled,
         Self::CertificateExpiring,
         Self::CertificateInvalid,
@@ -403,6 +405,7 @@ impl AlarmKind {
         Self::IncompatiblePeer,
         Self::ExecutionHalted,
         Self::KeyShareShortage,
+        Self::ShardUnavailable,
     ];
 }
 

@@ -10,6 +10,7 @@ mod documents;
 mod ended;
 mod openapi;
 mod participation;
+mod placements;
 mod progress;
 mod representation;
 mod requests;
@@ -29,7 +30,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::{Committee, Manifest, PublicKey, RoundId, SigningKey};
+use tally_protocol::{Committee, Manifest, Placements, PublicKey, RoundId, SigningKey};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
@@ -41,7 +42,7 @@ use self::sources::Caches;
 use self::status::StatusCache;
 use crate::authenticator::Authenticator;
 use crate::backfill::Inventory;
-use crate::config::ApiConfig;
+use crate::firm::Firm;
 use crate::http::{HttpError, refuse_unknown_route};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -51,7 +52,6 @@ use crate::timings::TimingStore;
 
 /// Which of a node's processes this is.
 #[derive(Clone)]
-#[allow(dead_code, reason = "the host does not run further machines yet")]
 pub(crate) enum Role {
     /// The one with the node's identity.
     Coordinator(Arc<SigningKey>),
@@ -79,6 +79,7 @@ impl Role {
 /// What the handlers share.
 pub(crate) struct Api {
     pub committee: Committee,
+    pub firm: Arc<Firm>,
     pub role: Role,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
@@ -100,18 +101,20 @@ pub(crate) struct Api {
 
 impl Api {
     pub fn new(
-        config: &ApiConfig,
-        (committee, role): (Committee, Role),
-        (inbox, authenticator): (Arc<Inbox>, Arc<Authenticator>),
+        firm: &Arc<Firm>,
+        role: Role,
+        authenticator: Arc<Authenticator>,
         storage: Arc<Storage>,
         inventory: Arc<Inventory>,
         metrics: Metrics,
     ) -> Arc<Self> {
+        let (config, inbox) = (&firm.config.api, firm.inbox.clone());
         let api = Arc::new(Self {
-            committee,
+            committee: firm.committee.clone(),
+            firm: firm.clone(),
             role,
             timings: TimingStore::new(storage.get_data_directory()),
-            shards: Arc::default(),
+            shards: firm.shards.clone(),
             main_slot: Arc::new(Slot {
                 storage: storage.clone(),
                 inventory: inventory.clone(),
@@ -192,6 +195,7 @@ impl Api {
         Router::new()
             .route("/v1/status", get(status::get_status))
             .route(Committee::API_PATH, get(committee::get_committee))
+            .route(Placements::API_PATH, get(placements::get_placements))
             .route("/v1/heartbeats", get(progress::get_heartbeats))
             .route(
                 "/v1/submissions",

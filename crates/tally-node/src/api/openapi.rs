@@ -26,6 +26,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
     paths(
         status::get_status,
         super::committee::get_committee,
+        super::placements::get_placements,
         super::progress::get_heartbeats,
         requests::post_submission,
         requests::query_outcomes,

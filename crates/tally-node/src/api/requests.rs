@@ -329,7 +329,7 @@ pub(super) async fn post_proposal(
     .await?;
     let call = api.inbox.call(Priority::Client, move |current| {
         let _reservation = reservation;
-        current.replica.propose(proposal)
+        current.get_control()?.propose(proposal)
     });
     let digest = call.await??;
     Ok(Json(ProposalResponse { digest }).into_response())

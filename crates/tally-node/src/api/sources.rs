@@ -8,7 +8,7 @@ use tally_protocol::{
     Certificate, Checkpoint, PublishedEnding, PublishedResult, RoundId, VerifiedRound,
     build_curve_tree,
 };
-use tally_replica::{ArchivePlan, Replica};
+use tally_replica::{ArchivePlan, Driver};
 
 use super::Api;
 use super::archive::Archive;
@@ -122,7 +122,7 @@ impl Api {
     async fn ask_replica<T: Send + 'static>(
         &self,
         round: RoundId,
-        get_value: fn(&Replica) -> Option<T>,
+        get_value: fn(&Driver) -> Option<T>,
     ) -> Option<T> {
         for slot in self.list_document_slots() {
             let call = slot.inbox.call(Priority::High, move |current| {
@@ -154,7 +154,7 @@ impl Api {
                 // A shard's replica knows only its own carriers.
                 api.shards.find_round(id)
             } else {
-                api.ask_replica(id, Replica::get_round).await
+                api.ask_replica(id, Driver::get_round).await
             };
             let round = round.ok_or_else(|| create_unavailable_error("manifest and keys", id))?;
             Ok(run_blocking(move || (round.clone(), round.manifest().carriers.build_tree())).await)
@@ -175,7 +175,7 @@ impl Api {
                 }
                 api.read_document(id, |plan| plan.result).await?
             } else {
-                api.ask_replica(id, Replica::get_result).await
+                api.ask_replica(id, Driver::get_result).await
             };
             let result = result.ok_or_else(|| create_unavailable_error("result", id))?;
             Ok(run_blocking(move || (result.clone(), build_curve_tree(&result.lanes))).await)

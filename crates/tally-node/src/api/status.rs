@@ -19,7 +19,7 @@ use super::representation::{accepts_gzip, compress, describe_encoding};
 use super::requests::{WaitParameters, WaitQuery, get_max_wait};
 use crate::http::{HttpError, HttpResult};
 use crate::inbox::Priority;
-use crate::storage::WriteTimer;
+use crate::metrics::Metrics;
 
 /// How long one snapshot is served. It bounds what any number of clients cost the replica's thread.
 const MAX_AGE: Duration = Duration::from_millis(25);
@@ -77,23 +77,44 @@ impl Api {
         self.status.is_outdated.notify_one();
         drop(snapshots.changed().await);
         let latest = snapshots.borrow().clone();
-        latest.ok_or_else(|| ApiError::new(ErrorCode::NotAvailable, "the node is stopping"))
+        latest.ok_or_else(|| {
+            ApiError::new(
+                ErrorCode::NotAvailable,
+                "the node is stopping, or has not reached its coordinator",
+            )
+        })
+    }
+
+    /// Returns the metrics of each log of this process.
+    pub fn list_log_metrics(&self) -> Vec<Metrics> {
+        let slots = self
+            .firm
+            .list_logs()
+            .into_iter()
+            .map(|log| log.metrics.clone());
+        slots.chain([self.metrics.clone()]).collect()
     }
 
     async fn take_snapshot(&self) -> Option<Arc<Snapshot>> {
-        let call = self
-            .inbox
-            .call(Priority::High, |current| current.replica.get_status());
-        let mut status = call.await.ok()?;
-        status.missing_archives = self.inventory.list_missing();
-        status.missing_awards = self.inventory.list_missing_awards();
-        status.ended_rounds = self.inventory.list_ended_rounds();
+        let call = async {
+            let inbox = self.firm.find_status_inbox()?;
+            let call = inbox.call(Priority::High, |current| current.replica.get_status());
+            call.await.ok()
+        };
+        let mut status = match self.firm.is_coordinator() {
+            true => call.await?,
+            false => call.await.or_else(|| self.firm.get_relayed_status())?,
+        };
+        if self.firm.is_coordinator() {
+            status.missing_archives = self.inventory.list_missing();
+            status.missing_awards = self.inventory.list_missing_awards();
+            status.ended_rounds = self.inventory.list_ended_rounds();
+            status.lacks_succession_key = self.storage.lacks_succession_key();
+        }
         status
             .ended_rounds
             .retain(|ended| ended.round < status.round);
-        status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled)
-            || self.metrics.read_timer.is_stalled();
-        status.lacks_succession_key = self.storage.lacks_succession_key();
+        status.is_disk_stalled = self.list_log_metrics().iter().any(Metrics::is_disk_stalled);
         status.alarms.extend(self.metrics.alarms.list_active());
         let snapshot = Snapshot {
             time: Instant::now(),

@@ -84,7 +84,7 @@ pub(super) fn sync_and_evict(file: &File, path: &Path) -> Result<()> {
 }
 
 /// Durably replaces the content of `path`. A crash leaves the old content or the new.
-pub(super) fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
+pub(crate) fn replace_file(path: &Path, parts: &[&[u8]]) -> Result<()> {
     let temporary_path = path.with_extension("tmp");
     let mut file = open_or_create(&temporary_path)?;
     file.set_len(0)

@@ -49,6 +49,7 @@ use self::batches::BatchWriter;
 pub(crate) use self::cache::Cache;
 use self::commits::CommitLog;
 pub(crate) use self::ended::{EndedRound, Restoration, RoundFiles};
+pub(crate) use self::files::replace_file;
 use self::files::{Series, create_directory};
 use self::handover::claim_directories;
 use self::keys::{KeyStore, erase_round};

@@ -19,7 +19,6 @@ pub(super) fn get_slot_path(directory: &Path, shard: ShardIndex) -> PathBuf {
     Series::new(directory, SLOT_PREFIX).get_path(shard.0.into())
 }
 
-#[allow(dead_code, reason = "the host does not run shards yet")]
 impl Storage {
     /// Opens or initializes the slot of `shard` below the directories of a process of the node with
     /// `public_key`.

@@ -19,17 +19,17 @@ pub(crate) use self::log::Stall;
 use self::sampler::Sampler;
 pub(crate) use self::store::TimingStore;
 use crate::api::Api;
-use crate::transport::Transport;
+use crate::host::Log;
 use crate::workers::spawn_thread;
 
 /// The sampling thread. Dropping it stores the last span.
 pub(crate) struct Recorder(Option<(Sender<()>, JoinHandle<()>)>);
 
 impl Recorder {
-    pub fn start(api: Arc<Api>, transport: Transport) -> Result<Self> {
+    pub fn start(api: Arc<Api>, control: Option<Arc<Log>>) -> Result<Self> {
         let ((stop, stopped), inbox) = (crossbeam_channel::bounded(0), api.inbox.clone());
         let thread = spawn_thread("timings", &inbox, move || {
-            Sampler::new(api, transport).run(&stopped);
+            Sampler::new(api, control).run(&stopped);
             Ok(())
         })?;
         Ok(Self(Some((stop, thread))))

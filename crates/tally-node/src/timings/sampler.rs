@@ -13,9 +13,10 @@ use super::span::Samples;
 use super::threads::{CpuMeter, ThreadTimes};
 use crate::api::Api;
 use crate::clock::get_wall_time;
+use crate::host::Log;
 use crate::inbox::{Input, Priority};
+use crate::metrics::Metrics;
 use crate::storage::WriteTimer;
-use crate::transport::Transport;
 
 /// The time between samples, which is a fifth of the span's length within these bounds.
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -94,7 +95,8 @@ fn get_committee_time(status: &NodeStatus) -> Timestamp {
 
 pub(super) struct Sampler {
     api: Arc<Api>,
-    transport: Transport,
+    /// The control log, unless this is a further machine.
+    control: Option<Arc<Log>>,
     log: DelayLog,
     cpu_capacity: f64,
     cpu_meter: CpuMeter,
@@ -112,12 +114,12 @@ pub(super) struct Sampler {
 }
 
 impl Sampler {
-    pub fn new(api: Arc<Api>, transport: Transport) -> Self {
+    pub fn new(api: Arc<Api>, control: Option<Arc<Log>>) -> Self {
         Self {
             log: DelayLog::new(api.metrics.clone()),
             round: api.storage.get_current_round(),
             api,
-            transport,
+            control,
             cpu_capacity: tally_os::get_cpu_capacity(),
             cpu_meter: CpuMeter::default(),
             byte_counts: [0; 2],
@@ -168,28 +170,45 @@ impl Sampler {
             let call = Input::Call(Box::new(move |current| {
                 _ = sender.send(current.replica.get_status())
             }));
-            self.api.inbox.push(Priority::High, call);
+            if let Some(inbox) = self.api.firm.find_status_inbox() {
+                inbox.push(Priority::High, call);
+            }
             receiver
         });
-        let result = query.recv_timeout(MIN_SAMPLE_INTERVAL);
-        if matches!(result, Err(RecvTimeoutError::Timeout)) {
-            self.query = Some(query);
+        match query.recv_timeout(MIN_SAMPLE_INTERVAL) {
+            Ok(status) => return Some(status),
+            Err(RecvTimeoutError::Timeout) => self.query = Some(query),
+            Err(_) if self.control.is_none() => return self.api.firm.get_relayed_status(),
+            Err(_) => {}
         }
-        result.ok()
+        None
+    }
+
+    fn list_logs(&self) -> impl Iterator<Item = Arc<Log>> {
+        self.api
+            .firm
+            .list_logs()
+            .into_iter()
+            .chain(self.control.clone())
     }
 
     fn find_busy_resource(&self) -> Option<Activity> {
-        let metrics = &self.api.metrics;
-        if self.transport.is_sending() {
+        if self.list_logs().any(|log| log.transport.is_sending()) {
             return Some(Activity::Sending);
         }
-        (metrics.write_timers.iter().any(WriteTimer::is_busy) || metrics.read_timer.is_busy())
-            .then_some(Activity::Disk)
+        let is_busy = |metrics: &Metrics| {
+            metrics.write_timers.iter().any(WriteTimer::is_busy) || metrics.read_timer.is_busy()
+        };
+        (self.list_logs().any(|log| is_busy(&log.metrics))).then_some(Activity::Disk)
     }
 
     /// Returns what keeps the node from finishing the round, however fast it is.
     fn find_fault(&self, status: &NodeStatus) -> Option<Activity> {
         let live_count = status.peers.iter().filter(|peer| peer.is_live).count() + 1;
+        let shards = self.list_logs().filter_map(|log| log.status.lock().clone());
+        let live_count = shards
+            .map(|shard| shard.live_count)
+            .fold(live_count, usize::min);
         if live_count < self.api.committee.threshold() {
             Some(Activity::NoQuorum)
         } else if status.is_recovering {
@@ -203,8 +222,7 @@ impl Sampler {
     fn add_sample(&mut self, resource: Option<Activity>, elapsed: Duration, pause: Duration) {
         let metrics = &self.api.metrics;
         let is_api_stalled = !metrics.http.service.is_serving(Instant::now().into());
-        let is_disk_stalled = metrics.write_timers.iter().any(WriteTimer::is_stalled)
-            || metrics.read_timer.is_stalled();
+        let is_disk_stalled = self.list_logs().any(|log| log.metrics.is_disk_stalled());
         self.log
             .update_stall(Stall::Process, !pause.is_zero(), pause);
         self.log
@@ -305,9 +323,10 @@ impl Sampler {
     /// Stores the open span, if any, and resets the meters.
     fn end_span(&mut self) {
         let usage = self.cpu_meter.take_usage();
-        let previous_counts =
-            std::mem::replace(&mut self.byte_counts, self.transport.count_bytes());
-        let byte_counts = [0, 1].map(|index| self.byte_counts[index] - previous_counts[index]);
+        let counts = self.list_logs().map(|log| log.transport.count_bytes());
+        let totals = counts.fold([0; 2], |sum, count| [sum[0] + count[0], sum[1] + count[1]]);
+        let previous_counts = std::mem::replace(&mut self.byte_counts, totals);
+        let byte_counts = [0, 1].map(|index| totals[index].saturating_sub(previous_counts[index]));
         if let Some(open) = self.span.take() {
             let span =
                 (open.samples).create_span(open.marker, &usage, self.cpu_capacity, byte_counts);

@@ -22,7 +22,7 @@ use super::duplicates::RedundantDials;
 use super::frames::read_opening_frame;
 use super::listener::Inbound;
 use super::queue::SendQueue;
-use super::socket::{SendProbe, Stream};
+use super::socket::{SendProbe, Stream, move_to_runtime};
 use super::tls::PeerTls;
 use super::{Channel, Endpoint, HANDSHAKE_TIMEOUT};
 use crate::alarms::Alarms;
@@ -283,7 +283,7 @@ impl Inbound for Link {
             self.record_inbound_handshake();
             // Of a peer's overlapping attempts, only the one that it keeps sends the opening frame.
             read_opening_frame(&mut stream).await?;
-            (stream.get_mut().0.get_mut()).move_to_runtime(&self.runtime)?;
+            move_to_runtime(&mut stream, &self.runtime)?;
             self.accepted.send(stream).await.map_err(io::Error::other)
         })
     }

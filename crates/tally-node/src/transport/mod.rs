@@ -25,17 +25,18 @@ use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
 use self::link::Link;
-pub(crate) use self::listener::PeerListener;
+pub(crate) use self::listener::{Inbound, PeerListener};
 use self::queue::{Frame, SendQueue};
+pub(crate) use self::socket::{Stream, move_to_runtime};
 pub(crate) use self::thread::PeerThread;
-use self::tls::format_protocol_name;
+pub(crate) use self::tls::{PeerTls, format_protocol_name};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection on which nothing arrives for this long is dead.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A bulk channel is down once it has had no connection for this long.
 const BULK_RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 

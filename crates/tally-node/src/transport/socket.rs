@@ -23,6 +23,14 @@ pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
     BufReader::with_capacity(SOCKET_BUFFER_SIZE, DelayedAckSocket(socket))
 }
 
+/// Registers the socket of `stream` with `runtime`, so that its packets no longer wake the listener's thread.
+pub(crate) fn move_to_runtime(stream: &mut Stream, runtime: &Handle) -> io::Result<()> {
+    let (_runtime_guard, DelayedAckSocket(socket)) =
+        (runtime.enter(), stream.get_mut().0.get_mut());
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}
+
 /// Linux acknowledges a small segment as soon as it is read, unless the connection carries replies.
 /// Clearing `TCP_QUICKACK` lets two messages share an acknowledgement. The kernel sets the option
 /// again by itself, so it is cleared before each read. See `journal/host-costs.md`.
@@ -53,13 +61,6 @@ impl SendProbe {
 }
 
 impl DelayedAckSocket {
-    /// Registers the socket with `runtime`, so that its packets no longer wake the listener's thread.
-    pub(super) fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
-        let _runtime_guard = runtime.enter();
-        self.0 = TcpStream::from_std(self.0.as_fd().try_clone_to_owned()?.into())?;
-        Ok(())
-    }
-
     pub(super) fn create_probe(&self) -> io::Result<SendProbe> {
         self.0.as_fd().try_clone_to_owned().map(SendProbe)
     }

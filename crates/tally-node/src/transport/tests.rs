@@ -10,7 +10,6 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::client::TlsStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::tls::PeerTls;
 use super::*;
 use crate::inbox::Input;
 use crate::test_support::{create_batch, create_committee, create_key};

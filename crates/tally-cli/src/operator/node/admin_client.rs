@@ -104,10 +104,10 @@ impl<'a> AdminClient<'a> {
         let NodeSetup {
             committee,
             node,
-            identity,
+            key,
             ..
         } = self.setup;
-        let body = encode_versioned(&Signed::new(committee, *node, identity, command));
+        let body = encode_versioned(&Signed::new(committee, *node, key, command));
         self.send_request(self.http.post(self.get_url("/commands")).body(body))
             .await
             .map(drop)

@@ -89,7 +89,7 @@ pub async fn run(
             .map_err(|defect| ExitStatus::Failed.attach(anyhow!("{} {defect}", path.display())))?
     } else {
         let client = Client::new(setup.committee.clone())?;
-        let (key, node) = (Some(&setup.identity), Some(setup.node));
+        let (key, node) = (Some(&setup.key), Some(setup.node));
         download_archive(&client, round, key, node, &path, output, check_copy)
             .await?
             .1

@@ -4,6 +4,7 @@ mod admin_client;
 mod capacity;
 mod export;
 mod logging;
+mod machine_key;
 mod preflight;
 mod proposals;
 mod roster_changes;
@@ -12,7 +13,7 @@ mod successor;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use tally_node::{Node, NodeConfig, NodeSetup, SAMPLE_CONFIG};
 use tally_protocol::Digest;
 use tracing_subscriber::filter::Targets;
@@ -76,11 +77,23 @@ enum Command {
     },
     ApproveSuccessor(successor::Arguments),
     Export(export::Arguments),
+    /// Create the key of a machine other than the coordinator unless it exists, and print its public key
+    #[command(after_help = "Example:\n  tally node create-machine-key --config node.toml")]
+    CreateMachineKey,
 }
 
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let load_setup = || NodeSetup::load(NodeConfig::load(&arguments.config)?);
+    let load_coordinator = || {
+        let config = NodeConfig::load(&arguments.config)?;
+        ensure!(
+            config.coordinator.is_none(),
+            "{} has a [coordinator] table; run this command on the coordinator",
+            arguments.config.display()
+        );
+        NodeSetup::load(config)
+    };
     match arguments.command {
         None => run_node(&arguments.config, arguments.log, output),
         Some(Command::SampleConfig) => {
@@ -90,17 +103,28 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             Ok(ExitStatus::Success)
         }
         Some(Command::Check(check)) => block_on(preflight::run(check, &load_setup()?, output)),
-        Some(Command::Proposals) => block_on(proposals::list_proposals(&load_setup()?, output)),
-        Some(Command::Inspect(inspect)) => {
-            block_on(proposals::inspect_proposal(inspect, &load_setup()?, output))
+        Some(Command::CreateMachineKey) => {
+            machine_key::run(&NodeConfig::load(&arguments.config)?, output)
         }
-        Some(Command::Approve { digest }) => {
-            block_on(proposals::approve_proposal(digest, &load_setup()?, output))
+        Some(Command::Proposals) => {
+            block_on(proposals::list_proposals(&load_coordinator()?, output))
         }
+        Some(Command::Inspect(inspect)) => block_on(proposals::inspect_proposal(
+            inspect,
+            &load_coordinator()?,
+            output,
+        )),
+        Some(Command::Approve { digest }) => block_on(proposals::approve_proposal(
+            digest,
+            &load_coordinator()?,
+            output,
+        )),
         Some(Command::ApproveSuccessor(approval)) => {
-            block_on(successor::run(approval, &load_setup()?, output))
+            block_on(successor::run(approval, &load_coordinator()?, output))
         }
-        Some(Command::Export(export)) => block_on(export::run(export, &load_setup()?, output)),
+        Some(Command::Export(export)) => {
+            block_on(export::run(export, &load_coordinator()?, output))
+        }
     }
 }
 

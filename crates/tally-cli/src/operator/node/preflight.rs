@@ -162,7 +162,7 @@ async fn check_peer_ports(setup: &NodeSetup) -> Check {
 }
 
 fn check_running_node(status: &AdminStatus, setup: &NodeSetup) -> Vec<Check> {
-    let AdminStatus { node, disk } = status;
+    let AdminStatus { node, disk, .. } = status;
     let live_count = node.peers.iter().filter(|peer| peer.is_live).count() + 1;
     let needs_shares = (Phase::Bidding..=Phase::Decrypting).contains(&node.phase);
     let (severity, state) = match (node.is_recovering, needs_shares, node.has_key_share) {

@@ -1,0 +1,221 @@
+//! The two connections that each further machine dials to its coordinator's peer listener.
+
+mod calls;
+mod frames;
+mod seam;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::BoxFuture;
+use tally_protocol::{Manifest, PublicKey, ShardIndex};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use self::calls::{Caller, answer_calls};
+use super::Firm;
+use crate::api::Api;
+use crate::transport::{
+    Endpoint, Inbound, PeerListener, PeerThread, PeerTls, Stream, format_protocol_name,
+    move_to_runtime,
+};
+
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Channel {
+    Seam,
+    Calls,
+}
+
+impl Channel {
+    const ALL: [Self; 2] = [Self::Seam, Self::Calls];
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Seam => "seam",
+            Self::Calls => "calls",
+        }
+    }
+}
+
+/// Starts this process's end of its links on `thread`. Calls are answered on the current runtime.
+pub(crate) fn start_links(api: &Arc<Api>, listener: &PeerListener, thread: &PeerThread) {
+    let (firm, api_runtime) = (&api.firm, Handle::current());
+    let _runtime_guard = thread.runtime.enter();
+    if let Some(coordinator) = &firm.config.coordinator {
+        let default_address = &firm.get_member(firm.node).peer_address;
+        let endpoint = Endpoint {
+            public_key: coordinator.public_key,
+            address: coordinator
+                .address
+                .as_ref()
+                .unwrap_or(default_address)
+                .clone(),
+        };
+        for channel in Channel::ALL {
+            let dialler = Dialler {
+                api: api.clone(),
+                api_runtime: api_runtime.clone(),
+                tls: listener.tls.clone(),
+                endpoint: endpoint.clone(),
+                channel,
+            };
+            tokio::spawn(dialler.run());
+        }
+        return;
+    }
+    let mut callers = Vec::new();
+    for machine in &firm.config.machines {
+        let caller = Arc::new(Caller::default());
+        for channel in Channel::ALL {
+            let (accepted, streams) = mpsc::channel(1);
+            let link = Arc::new(MachineLink {
+                firm: firm.clone(),
+                machine: machine.public_key,
+                channel,
+                caller: caller.clone(),
+                runtime: thread.runtime.clone(),
+                accepted,
+            });
+            listener.add_route(
+                &format_protocol_name(channel.name(), &firm.committee),
+                &link,
+            );
+            tokio::spawn(link.run(streams));
+        }
+        callers.push((machine.public_key, caller));
+    }
+    tokio::spawn(route_calls(firm.clone(), callers));
+}
+
+/// Keeps each remote shard's calls going to the machine that the plan gives it.
+async fn route_calls(firm: Arc<Firm>, callers: Vec<(PublicKey, Arc<Caller>)>) {
+    let mut plans = firm.plan.subscribe();
+    loop {
+        let plan = plans.borrow_and_update().clone();
+        for shard in (0..Manifest::MAX_SHARDS).map(ShardIndex) {
+            let process = firm.get_shard_process(&plan, shard);
+            let caller = callers.iter().find(|(machine, _)| *machine == process);
+            (firm.shards).set_link(shard, caller.map(|(_, caller)| caller.clone() as _));
+        }
+        _ = plans.changed().await;
+    }
+}
+
+/// The coordinator's end of one channel.
+struct MachineLink {
+    firm: Arc<Firm>,
+    machine: PublicKey,
+    channel: Channel,
+    caller: Arc<Caller>,
+    runtime: Handle,
+    accepted: mpsc::Sender<Stream>,
+}
+
+impl Inbound for MachineLink {
+    fn get_client_key(&self) -> PublicKey {
+        self.machine
+    }
+
+    fn accept_stream(self: Arc<Self>, mut stream: Stream) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async move {
+            move_to_runtime(&mut stream, &self.runtime)?;
+            self.accepted.send(stream).await.map_err(io::Error::other)
+        })
+    }
+}
+
+impl MachineLink {
+    /// Serves one connection at a time. Others are closed meanwhile, so a second process with the machine's
+    /// key gets no shard key while the first one answers.
+    async fn run(self: Arc<Self>, mut streams: mpsc::Receiver<Stream>) {
+        let (machine, channel) = (self.machine, self.channel.name());
+        while let Some(stream) = streams.recv().await {
+            tracing::info!(%machine, channel, "a machine has connected");
+            let refuse_others = async {
+                let mut count = 0_u64;
+                while streams.recv().await.is_some() {
+                    count += 1;
+                    if count.is_power_of_two() {
+                        tracing::warn!(%machine, channel, count, "refused a second connection with a machine's key");
+                    }
+                }
+            };
+            tokio::select! {
+                Err(error) = self.serve_connection(stream) => {
+                    tracing::warn!(%machine, channel, %error, "lost the connection to a machine");
+                }
+                () = refuse_others => {}
+            }
+            if self.channel == Channel::Seam {
+                self.firm.links.lock().remove(&machine);
+            }
+        }
+    }
+
+    async fn serve_connection(&self, stream: Stream) -> Result<Infallible> {
+        if self.channel == Channel::Calls {
+            return self.caller.serve_connection(stream).await;
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            result = seam::send_to_machine(&self.firm, self.machine, writer) => result,
+            result = seam::receive_from_machine(&self.firm, self.machine, reader) => result,
+        }
+    }
+}
+
+/// A further machine's end of one channel.
+struct Dialler {
+    api: Arc<Api>,
+    api_runtime: Handle,
+    tls: PeerTls,
+    endpoint: Endpoint,
+    channel: Channel,
+}
+
+impl Dialler {
+    async fn run(self) {
+        let (firm, mut last_error) = (&self.api.firm, String::new());
+        loop {
+            let Err(error) = self.serve_connection().await;
+            let error = format!("{error:#}");
+            if self.channel == Channel::Seam {
+                let was_linked = firm
+                    .links
+                    .lock()
+                    .remove(&self.endpoint.public_key)
+                    .is_some();
+                if was_linked || error != last_error {
+                    let address = &self.endpoint.address;
+                    tracing::warn!(
+                        address,
+                        error,
+                        "no connection to the coordinator, whose [[machines]] must list this machine's key"
+                    );
+                }
+            }
+            last_error = error;
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn serve_connection(&self) -> Result<Infallible> {
+        let protocol = format_protocol_name(self.channel.name(), &self.api.committee);
+        let stream = timeout(DIAL_TIMEOUT, self.tls.dial(&self.endpoint, &protocol)).await??;
+        if self.channel == Channel::Calls {
+            return answer_calls(&self.api, &self.api_runtime, stream).await;
+        }
+        let (reader, writer) = tokio::io::split(stream);
+        tokio::select! {
+            result = seam::send_to_coordinator(&self.api, writer) => result,
+            result = seam::receive_from_coordinator(&self.api.firm, reader) => result,
+        }
+    }
+}
