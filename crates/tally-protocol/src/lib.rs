@@ -41,6 +41,7 @@ pub mod rows;
 mod shard;
 mod signature;
 mod submission;
+mod unit_steps;
 mod units;
 mod withdrawal;
 
@@ -91,5 +92,6 @@ pub use round_status::{RoundStatus, StatusCertificate};
 pub use shard::{Decision, Directive, ShardIndex};
 pub use signature::{PublicKey, Signature, SignatureCache, SigningKey};
 pub use submission::{Item, ItemKind, Submission, SubmissionError, SubmissionHeader};
+pub use unit_steps::{PriceTier, UnitSteps};
 pub use units::MaxUnits;
 pub use withdrawal::is_valid_withdrawal;

@@ -14,6 +14,7 @@ pub(crate) const LANE: Column = Column::required(
         "lane identifier",
     ],
 );
+pub(crate) const MAX_UNITS: Column = Column::optional("max_units", &[]);
 pub(crate) const CURRENCY: Column = Column::optional(
     "currency",
     &[

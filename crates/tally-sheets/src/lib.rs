@@ -50,8 +50,8 @@ pub use identifiers::SimilarIds;
 pub use lanes::{LaneOptions, LaneSheet, read_lanes};
 pub use money::{DecimalSeparator, MoneyError, parse_money};
 pub use prices::{
-    DECOY, Offer, OfferError, OfferSheet, OtherRound, is_lane_id, parse_offer, read_offers,
-    write_lane_sheet, write_lanes,
+    DECOY, Offer, OfferError, OfferSheet, OtherRound, check_units, group_offers, is_lane_id,
+    parse_offer, parse_offers, read_offers, write_lane_sheet, write_lanes,
 };
 pub use receipts::{MAX_RECEIPTS_FILE_SIZE, read_receipts, write_receipts};
 pub use results::{write_awards, write_curves, write_results};

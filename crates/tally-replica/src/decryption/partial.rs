@@ -270,7 +270,8 @@ impl Draft {
             let sums = set.chunks[chunk].iter().map(|lane| {
                 Ok(EncodedTotal {
                     ciphertext: bids.sum_lane(&round, *lane, source)?,
-                    bid_count: set.lanes[lane.0 as usize].bid_count,
+                    bid_count: (round.manifest())
+                        .count_units(*lane, set.lanes[lane.0 as usize].bid_count),
                 })
             });
             PartialDecryptionOutput::Chunk {

@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use rand_core::CryptoRng;
 use rayon::prelude::*;
-use tally_crypto::bid::award::{DeclarationInput, get_declared_ciphertext, verify_declarations};
+use tally_crypto::bid::award::verify_declarations;
 use tally_protocol::{
     CarrierIndex, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound, sum_bid_ids,
 };
@@ -86,11 +86,11 @@ impl ClosedBids {
             let mut answers = Vec::with_capacity(items.1.len());
             for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
                 let carrier = self.round.find_carrier(&submission.header.carrier);
-                answers.extend(submission.items.iter().flatten().map(|(lane, bytes)| {
-                    let fields = carrier.zip(get_declared_ciphertext(bytes));
-                    let (carrier, answer) = fields.expect("an accepted declaration is valid");
-                    (*lane, carrier, answer)
-                }));
+                let carrier = carrier.expect("an accepted claim's carrier is on the roster");
+                for (lane, bytes) in submission.items.iter().flatten() {
+                    let declared = self.round.list_answers(bytes);
+                    answers.extend(declared.map(|answer| (*lane, carrier, answer)));
+                }
             }
             Ok(answers)
         };
@@ -148,17 +148,19 @@ impl ClosedBids {
                 .folded_bids
                 .load_batch(location.batch_index as usize, source)?;
             let key = &self.round.manifest().carriers[outcome.carrier.0 as usize].public_key;
-            indices.push(index);
-            inputs.push(DeclarationInput {
-                context: self.round.get_claim_context(key, outcome.lane),
-                clearing_step,
-                folded_bid: folded_bids[location.position as usize],
+            let units = self.round.push_declaration_inputs(
+                &mut inputs,
+                (key, outcome.lane),
                 bytes,
-            });
+                clearing_step,
+                folded_bids.list_units(location.position),
+            );
+            indices.push((index, units));
         }
         let verdicts = verify_declarations(self.round.award_key(), &inputs, rng);
-        for (index, verdict) in indices.into_iter().zip(verdicts) {
-            refusals[index] = verdict.err().map(Reason::from);
+        for (index, units) in indices {
+            refusals[index] =
+                (verdicts[units].iter()).find_map(|each| each.err().map(Reason::from));
         }
         Ok(refusals)
     }

@@ -12,13 +12,32 @@ use super::scheduler::JOB_SIZE;
 use crate::context::Context;
 use crate::{AcceptedItems, BatchId, BatchSource};
 
-/// A cache of 64 bytes for each bid.
+/// The accepted bids of one batch that are on cleared lanes.
+#[derive(Clone)]
+pub(super) struct FoldedBatch {
+    /// The position of each unit's item, in ascending order.
+    positions: Vec<u32>,
+    ciphertexts: Vec<Ciphertext>,
+}
+
+impl FoldedBatch {
+    /// Returns the folded bid of each unit of the item at `position`.
+    pub fn list_units(&self, position: u32) -> impl Iterator<Item = Ciphertext> {
+        let start = self.positions.partition_point(|other| *other < position);
+        let units = self.positions[start..]
+            .iter()
+            .zip(&self.ciphertexts[start..]);
+        units.map_while(move |(other, ciphertext)| (*other == position).then_some(*ciphertext))
+    }
+}
+
+/// A cache of 68 bytes for each bid.
 pub(super) struct FoldedBids {
     round: Arc<VerifiedRound>,
     result: Arc<PublishedResult>,
     batches: Vec<AcceptedItems>,
     /// One element for each of `batches`. The first job allocates them.
-    ciphertexts: OnceLock<Vec<OnceLock<Vec<Ciphertext>>>>,
+    ciphertexts: OnceLock<Vec<OnceLock<FoldedBatch>>>,
 }
 
 impl FoldedBids {
@@ -45,13 +64,12 @@ impl FoldedBids {
             })
     }
 
-    /// Returns one ciphertext for each item of the batch at `index`, which is meaningful for an
-    /// accepted bid on a cleared lane. The error is the batch's id, if it is unreadable.
+    /// Folds the batch at `index`, once. The error is the batch's id, if it is unreadable.
     pub fn load_batch(
         &self,
         index: usize,
         source: &dyn BatchSource,
-    ) -> Result<&[Ciphertext], BatchId> {
+    ) -> Result<&FoldedBatch, BatchId> {
         let (id, accepted_flags) = &self.batches[index];
         let create_cache = || vec![OnceLock::new(); self.batches.len()];
         let cached = &self.ciphertexts.get_or_init(create_cache)[index];
@@ -64,21 +82,21 @@ impl FoldedBids {
             if accepted_flags[position]
                 && let Some(step) = self.result.lanes[item.lane.0 as usize].clearing_step
             {
-                positions.push(position);
-                bids.push((
-                    &item.bytes[..],
-                    hints.get(position).copied().unwrap_or_default(),
-                    step,
-                ));
+                let mut hints = hints.get(position).copied().unwrap_or_default();
+                for bid in item.bytes.chunks(self.round.layout().bid_size()) {
+                    positions.push(position as u32);
+                    // Only the first unit has hints.
+                    bids.push((bid, std::mem::take(&mut hints), step));
+                }
             }
         }
-        let folded_bids =
+        let ciphertexts =
             fold_bids(self.round.encryption_key(), &bids).expect("an accepted bid is well-formed");
-        let mut ciphertexts = vec![Ciphertext::default(); accepted_flags.len()];
-        for (position, folded_bid) in positions.into_iter().zip(folded_bids) {
-            ciphertexts[position] = folded_bid;
-        }
-        Ok(cached.get_or_init(|| ciphertexts))
+        positions.shrink_to_fit();
+        Ok(cached.get_or_init(|| FoldedBatch {
+            positions,
+            ciphertexts,
+        }))
     }
 }
 

@@ -7,6 +7,7 @@ use super::route::RouteChecker;
 use super::{PRICE, get_max_price};
 use crate::grid::Cell;
 use crate::header::Header;
+use crate::lane_columns::MAX_UNITS;
 use crate::words::{has_word, normalize_name};
 use crate::{Column, DecimalSeparator, Row, SheetError, Table};
 
@@ -55,6 +56,19 @@ pub(super) fn find_route_difference(row: Row, lane: &Lane) -> Option<Column> {
 pub(super) fn classify_basis(text: &str) -> Option<bool> {
     let is_per_distance = has_word(text, "mile mi km kilometre kilometer rpm");
     (is_per_distance != has_word(text, "flat load trip shipment truck")).then_some(is_per_distance)
+}
+
+/// Refuses a `max_units` that is not that of `lane`. A carrier may have meant its own quantity.
+pub(super) fn check_max_units(row: Row, lane: &Lane) -> Result<(), SheetError> {
+    let expected = lane.max_units;
+    if row.is_blank(MAX_UNITS) || row.get_count(MAX_UNITS, None)? == u32::from(expected.get()) {
+        return Ok(());
+    }
+    let message = format!(
+        "the row's max_units differs from that of lane {:?}, {expected}; enter your own quantity under \"units\"; {ADVICE}",
+        lane.id
+    );
+    Err(row.create_error(MAX_UNITS, message))
 }
 
 pub(super) struct EchoChecker<'a> {

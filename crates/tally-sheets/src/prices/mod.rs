@@ -1,4 +1,4 @@
-//! The carrier's lane sheet: written from the manifest, and read back with one price per lane.
+//! The carrier's lane sheet: written from the manifest, and read back with the prices of its lanes.
 
 mod bidder;
 mod column;
@@ -10,6 +10,7 @@ mod notation;
 mod notes;
 mod quantity;
 mod route;
+mod units;
 mod unread;
 
 use std::collections::{HashMap, HashSet};
@@ -26,12 +27,15 @@ pub use self::finder::is_lane_id;
 use self::notation::{CentsFinder, choose_separator, states_rate_per_distance};
 use self::notes::{NoteReader, Notes};
 use self::quantity::QuantityChecker;
+pub(crate) use self::units::UNITS;
+use self::units::UnitCounter;
+pub use self::units::{check_units, group_offers, parse_offers};
 use self::unread::UnreadTextFinder;
 use crate::comments::CommentChecker;
 use crate::currency::Relevance;
 use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, MarkFinder, PRICE_EXCLUSION};
 use crate::grid::{Cell, CellFault};
-use crate::lane_columns::{CURRENCY, LANE};
+use crate::lane_columns::{CURRENCY, LANE, MAX_UNITS};
 use crate::money::{parse_amount, split_currency};
 use crate::words::{has_digit, is_listed, normalize_name};
 use crate::{Column, Currency, DecimalSeparator, Errors, MoneyError, Row, SheetError, Table};
@@ -45,7 +49,7 @@ pub(crate) const ROUND: Column = Column::optional("round_id", &[]);
 /// What carriers write for no bid, without spaces and punctuation.
 const NO_BID_WORDS: &str = "nobid nb dnb na no none nil null blank pass skip decline declined noquote nq nooffer norate noprice notbidding donotbid dontbid notoffered notinterested nothanks nocapacity noservice notavailable notapplicable unavailable";
 
-/// What a carrier wants to bid on one lane.
+/// One price that a carrier wants to bid. A lane with `max_units` can have several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Offer {
     /// The lane.
@@ -54,6 +58,8 @@ pub struct Offer {
     pub price: Option<Price>,
     /// The lowest step whose price is at least `price`.
     pub step: Option<u16>,
+    /// The number of units at this price. It is 1 unless the lane has `max_units`.
+    pub units: u8,
     /// Whether the price is in a hidden row or column of a workbook.
     pub is_hidden: bool,
     /// The round for which the price's row was downloaded, if the sheet says so.
@@ -110,6 +116,9 @@ pub enum OfferError {
         /// The currency of the lane.
         expected: Currency,
     },
+    /// A lane's units or prices do not fit together.
+    #[error("{0}")]
+    Units(String),
     /// The price is not between the lowest and the highest step.
     #[error("price {price} is outside the lane's grid of {min_price} to {max_price}")]
     OutsideGrid {
@@ -149,6 +158,7 @@ fn create_offer(
         lane,
         price,
         step: price.map(round_up).transpose()?,
+        units: 1,
         is_hidden: false,
         sheet_round: None,
     })
@@ -202,7 +212,8 @@ pub fn parse_offer(
 
 /// Reads the offers of a sheet with the columns `lane_id` and `price`, in the order of its rows.
 /// A blank price means no bid. The terms that a row with a price repeats must be its lane's,
-/// and a carrier that it names must be `carrier`.
+/// and a carrier that it names must be `carrier`. A lane with `max_units` can have a row for each
+/// price, with its `units`.
 ///
 /// Without a `separator`, `1,850` is read as the other prices are written, or else as the only
 /// reading that lies on the lane's grid.
@@ -212,10 +223,10 @@ pub fn read_offers(
     bytes: &[u8],
     separator: Option<DecimalSeparator>,
 ) -> Result<OfferSheet, Errors> {
-    let table = Table::read(
-        bytes,
-        &[&[LANE, PRICE, CURRENCY, ROUND][..], &ECHOED_COLUMNS].concat(),
-    )?;
+    let has_units = !manifest.find_max_units().is_one();
+    let mut columns = [&[LANE, PRICE, CURRENCY, ROUND][..], &ECHOED_COLUMNS].concat();
+    columns.extend(has_units.then_some(MAX_UNITS));
+    let table = Table::read(bytes, &columns)?;
     let (finder, echo_checker) = (
         LaneFinder::new(manifest),
         EchoChecker::new(manifest, &table),
@@ -251,7 +262,11 @@ pub fn read_offers(
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     let mut bidders = BidderChecker::new(carrier, &table, &finder);
     bidders.check_notes(&table, &notes.rows, &mut errors);
-    let mut quantities = QuantityChecker::new(table.rows().filter(|row| !notes.has_row(*row)));
+    let rows = table.rows().filter(|row| !notes.has_row(*row));
+    let (mut quantities, mut units) = (
+        QuantityChecker::new(rows, has_units),
+        UnitCounter::default(),
+    );
     let mut unread_texts = UnreadTextFinder::default();
     for row in table.rows() {
         if errors.is_full() {
@@ -285,7 +300,7 @@ pub fn read_offers(
         bidders.add_row(row);
         let terms = &manifest.lanes[lane.0 as usize];
         let first_number = *row_numbers.entry(lane).or_insert(row.number());
-        if first_number != row.number() {
+        if first_number != row.number() && terms.max_units.is_one() {
             let message = format!(
                 "lane {:?} is already in row {first_number}; keep one row",
                 terms.id
@@ -316,14 +331,18 @@ pub fn read_offers(
                 let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));
                 (own_exclusions.unwrap_or(&exclusions))
                     .check_cells(row, echo_checker.list_own_cells(row))?;
+                let mut stated_units = None;
                 if !is_decoy(row) {
                     // A column of answers can have 0 and 1, and a column of carriers any number.
                     let cells = echo_checker.list_own_cells(row).filter(|(_, cell)| {
                         !exclusions.has_answer(cell) && !bidders.has_column(cell.column_index)
                     });
-                    quantities.check_row(row, cells)?;
+                    stated_units = quantities.read_row(row, cells)?;
                 }
-                reader.read_offer(row, lane)
+                if has_units {
+                    echo::check_max_units(row, terms)?;
+                }
+                units.add_row(row, terms, reader.read_offer(row, lane)?, stated_units)
             };
             offers.extend(errors.record(read_offer().map_err(|error| error.with_lane(&terms.id))));
         }

@@ -1,9 +1,10 @@
-//! Reads the quantities beside a price. A bid offers one unit of its lane's demand, so a quantity of 0
-//! contradicts it, and a larger one is not bid.
+//! Reads the quantities beside a price. In a round with units, the usual titles give a row's units.
+//! Any other quantity of 0 contradicts the price, and one above 1 needs the carrier's confirmation.
 
 use std::collections::BTreeMap;
 
 use super::is_no_bid;
+use super::units::{StatedUnits, is_units_title, parse_units};
 use crate::currency::OTHER_CHARGE_WORDS;
 use crate::exclusion::has_known_subject;
 use crate::grid::{Cell, Content};
@@ -21,6 +22,9 @@ const MAX_COUNT: f64 = 999.0;
 
 #[derive(Clone, Copy, PartialEq)]
 enum TitleKind {
+    /// The number of units that the row offers.
+    Units,
+    /// Another quantity, which is not bid.
     Quantity,
     /// The least quantity that the carrier accepts.
     Minimum,
@@ -44,12 +48,18 @@ fn parse_quantity(cell: &Cell) -> Option<f64> {
     text[..end.unwrap_or(text.len())].parse().ok()
 }
 
-fn classify_title(header: Option<&Header>, column_index: u32) -> Option<TitleKind> {
+fn classify_title(
+    header: Option<&Header>,
+    column_index: u32,
+    has_units: bool,
+) -> Option<TitleKind> {
     let Some(header) = header else {
         // A data frame's export numbers its rows from 0, in a first column without a title.
         return (column_index > 0).then_some(TitleKind::Unknown);
     };
-    if header.has_word(MEASURE_WORDS)
+    if has_units && is_units_title(header) {
+        Some(TitleKind::Units)
+    } else if header.has_word(MEASURE_WORDS)
         || header.has_word(OTHER_CHARGE_WORDS)
         || header.title.contains(['%', '$'])
         || header.get_currency().is_some()
@@ -70,14 +80,16 @@ fn classify_title(header: Option<&Header>, column_index: u32) -> Option<TitleKin
 pub(super) struct QuantityChecker {
     /// By column index. It is `None` for a column without quantities.
     columns: BTreeMap<u32, Option<QuantityColumn>>,
+    /// Whether any lane of the round has `max_units`.
+    has_units: bool,
 }
 
 impl QuantityChecker {
-    pub fn new<'a>(rows: impl Iterator<Item = Row<'a>>) -> Self {
+    pub fn new<'a>(rows: impl Iterator<Item = Row<'a>>, has_units: bool) -> Self {
         let mut columns = BTreeMap::new();
         for (header, cell) in rows.flat_map(|row| row.list_other_cells()) {
             let entry = columns.entry(cell.column_index).or_insert_with(|| {
-                classify_title(header, cell.column_index)
+                classify_title(header, cell.column_index, has_units)
                     .map(|kind| QuantityColumn { kind, excess: None })
             });
             let is_count = |value: f64| value.fract() == 0.0 && (0.0..=MAX_COUNT).contains(&value);
@@ -87,7 +99,7 @@ impl QuantityChecker {
                     && !parse_quantity(cell).is_some_and(is_count)
             });
         }
-        Self { columns }
+        Self { columns, has_units }
     }
 
     /// Returns whether `cell` is read as a quantity.
@@ -96,12 +108,14 @@ impl QuantityChecker {
             if column.kind != TitleKind::Unknown && parse_quantity(cell).is_some())
     }
 
-    /// Refuses a priced `row` if a quantity among its `cells` does not allow a bid for one unit.
-    pub fn check_row<'b>(
+    /// Returns the units that the priced `row` states. It is refused if a quantity among its `cells` does
+    /// not allow an award of one unit.
+    pub fn read_row<'b>(
         &mut self,
         row: Row,
         cells: impl Iterator<Item = (Option<&'b Header>, &'b Cell)>,
-    ) -> Result<(), SheetError> {
+    ) -> Result<Option<StatedUnits>, SheetError> {
+        let mut stated = None;
         for (header, cell) in cells {
             let Some(Some(column)) = self.columns.get_mut(&cell.column_index) else {
                 continue;
@@ -131,15 +145,19 @@ impl QuantityChecker {
                 _ => parse_quantity(cell).filter(|_| is_known || cell.is_amount()),
             };
             match (column.kind, quantity) {
+                (TitleKind::Units, _) if quantity.is_none_or(|quantity| quantity >= 1.0) => {
+                    let units = parse_units(row, title, cell, stated)?;
+                    stated.get_or_insert(units);
+                }
                 (TitleKind::Minimum, Some(quantity)) if quantity > 1.0 => {
                     return Err(create_error(format!(
-                        "column {title:?} requires at least {quantity}, but a bid wins at most 1 unit of the lane's demand"
+                        "column {title:?} requires at least {quantity}, but a bid can win just 1 unit of the lane's demand"
                     )));
                 }
                 (TitleKind::Minimum, _) | (_, None | Some(1.0)) => {}
                 (_, Some(quantity)) if quantity < 1.0 => {
                     return Err(create_error(format!(
-                        "column {title:?} has the quantity {quantity}, but the row has a price, and a bid offers 1 unit of the lane's demand"
+                        "column {title:?} has the quantity {quantity}, but the row has a price, and a bid offers at least 1 unit of the lane's demand"
                     )));
                 }
                 (_, Some(quantity)) => {
@@ -147,7 +165,7 @@ impl QuantityChecker {
                 }
             }
         }
-        Ok(())
+        Ok(stated)
     }
 
     /// Returns a warning for each column with a quantity above 1.
@@ -155,8 +173,12 @@ impl QuantityChecker {
         self.columns.iter().filter_map(|(index, column)| {
             let (row_number, quantity, row_count) = column.as_ref()?.excess?;
             let header = table.find_other_header(*index);
+            let cause = match self.has_units {
+                true => "only a column such as \"units\" or \"capacity\" is read as the units that you offer",
+                false => "a bid offers exactly 1 unit of its lane's demand, whatever quantity the sheet states",
+            };
             let message = format!(
-                "column {:?} has {quantity}, but a bid offers exactly 1 unit of its lane's demand, whatever quantity the sheet states (priced rows with more than 1: {row_count})",
+                "column {:?} has {quantity}, but {cause} (priced rows with more than 1: {row_count})",
                 header.map_or("", |header| &header.title)
             );
             Some(SheetError::at_cell(row_number, *index, message))

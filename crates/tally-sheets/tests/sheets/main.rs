@@ -11,5 +11,6 @@ mod prices;
 mod quantities;
 mod structure;
 mod terms;
+mod units;
 mod unread;
 mod workbooks;
