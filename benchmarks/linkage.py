@@ -4,6 +4,7 @@ Usage: python3 benchmarks/linkage.py [LANE_COUNT]
 
 Each lane has 5 to 10 bidders and a demand of 1 to 3. Prices are normally distributed with a
 deviation of 8%, and rounded to 25, 50 or 100 around a mean of 2,000. A rate is a share of lanes.
+On a lane with units, each bidder offers 1 to 16 at one price, and the demand is a third of all.
 The parties use only the rules below, so the rates are lower bounds. docs/threat-model.md has them.
 """
 
@@ -15,6 +16,7 @@ from dataclasses import dataclass
 from functools import partial
 
 CHURN = 0.1
+MAX_UNITS = 16
 
 
 def draw_price(rng: random.Random) -> int:
@@ -121,6 +123,53 @@ def exchange_learns_loser_price(rng: random.Random, is_cheapest_first: bool) -> 
     return (has_lost_draw and is_yes_exact) or len(set(no_prices)) == 1
 
 
+@dataclass
+class UnitLane:
+    """Each of `offers` is a bidder's price and its number of units."""
+
+    offers: list[tuple[int, int]]
+
+    @classmethod
+    def draw(cls, rng: random.Random) -> "UnitLane":
+        # Most carriers are small: the share of those with q units falls as 1 / q.
+        counts = range(1, MAX_UNITS + 1)
+        weights = [1 / count for count in counts]
+        return cls([(price, rng.choices(counts, weights)[0]) for price in Lane.draw(rng).prices])
+
+    def sum_jumps(self) -> Counter[int]:
+        """Return the rise of the public curve at each price."""
+        return Counter(price for price, count in self.offers for _ in range(count))
+
+    def select_qualified(self) -> "UnitLane":
+        """Return the offers at or below the clearing price."""
+        prices = sorted(self.sum_jumps().elements())
+        clearing_price = prices[max(len(prices) // 3, 1) - 1]
+        return UnitLane([offer for offer in self.offers if offer[0] <= clearing_price])
+
+    def has_matched_quantity(self) -> bool:
+        """Return whether only one jump can hold some bidder's known quantity."""
+        largest_count = max(count for _, count in self.offers)
+        return sum(jump >= largest_count for jump in self.sum_jumps().values()) == 1
+
+
+def known_quantities_give_price(rng: random.Random) -> bool:
+    """This is what an operator would learn if bids were not padded to `max_units`."""
+    return UnitLane.draw(rng).has_matched_quantity()
+
+
+def largest_jump_is_largest_carrier(rng: random.Random) -> bool:
+    """Anyone who knows which bidder has the most trucks can guess that the largest jump is its."""
+    lane = UnitLane.draw(rng)
+    price, _ = max(lane.offers, key=lambda offer: offer[1])
+    jumps = lane.sum_jumps()
+    return max(jumps, key=lambda each: (jumps[each], each)) == price
+
+
+def exchange_matches_qualified_units(rng: random.Random) -> bool:
+    """The exchange knows how many units of each declarer say yes."""
+    return UnitLane.draw(rng).select_qualified().has_matched_quantity()
+
+
 def list_experiments() -> dict[str, Callable[[random.Random], bool]]:
     experiments: dict[str, Callable[[random.Random], bool]] = {}
     for test in (
@@ -137,6 +186,12 @@ def list_experiments() -> dict[str, Callable[[random.Random], bool]]:
             experiments[f"{rule_test.__name__}, {rule}"] = partial(
                 rule_test, is_cheapest_first=rule != "draw"
             )
+    for unit_test in (
+        known_quantities_give_price,
+        largest_jump_is_largest_carrier,
+        exchange_matches_qualified_units,
+    ):
+        experiments[unit_test.__name__] = unit_test
     return experiments
 
 

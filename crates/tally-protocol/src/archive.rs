@@ -6,11 +6,11 @@
 //! | `Round` | if keys were certified | both |
 //! | `Record`, for each record that took effect up to the close or cancellation, in log order | always | both |
 //! | `ClearingSteps` | if there are declarations | full |
-//! | `Submission` of bids, in log order | unless cancelled | full |
+//! | `Submission` of bids, shard by shard in log order | unless cancelled | full |
 //! | `IdDigests`, then `Ciphertexts` lane by lane | unless cancelled | public |
 //! | `Record` with shares: `threshold` per chunk, chunk by chunk. Or one with each chunk's plaintext, and `threshold` with the shares of their check. | unless cancelled | both |
 //! | `Result` | unless cancelled | both |
-//! | `Submission` of claims, in log order | once the claim period is over | full |
+//! | `Submission` of claims, shard by shard in log order | once the claim period is over | full |
 //! | `DeclaredTotals` | once the claim period is over | public |
 //! | `Checkpoint` | once the round has ended | both |
 

@@ -1,4 +1,4 @@
-//! The keys with which a firm's shard replicas sign in one round (protocol.md 7.1).
+//! The keys with which a firm's shard replicas sign in one round (protocol.md 7.5).
 
 use std::num::NonZeroU8;
 
