@@ -10,7 +10,7 @@ use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
 use crate::ingress::Screened;
 use crate::job::IntoJobOutput;
-use crate::ledger::VerifiedDealing;
+use crate::ledger::{IndexedRoster, VerifiedDealing};
 use crate::log::LoadedRecords;
 use crate::shard_replica::VerifiedResult;
 use crate::summary::SummaryOutput;
@@ -51,6 +51,7 @@ define_output! {
     Coordinator(CoordinatorOutput) {
         FinalPlan(FinalPlan),
         Dealing(VerifiedDealing),
+        Roster(IndexedRoster),
         ManifestCheck(ManifestCheck),
         Keys(KeyOutput),
         Repair(RepairOutput),

@@ -173,8 +173,6 @@ fn start_review(
     }
     let manifest = manifest.clone();
     context.run_job("check_manifest", move |_, _| {
-        // The ledger needs them on the replica's thread, when it adopts the proposal.
-        manifest.carriers.fill_caches();
         ManifestCheck(
             digest,
             manifest.validate().err().map(|error| error.to_string()),

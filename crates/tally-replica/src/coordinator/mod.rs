@@ -35,7 +35,7 @@ use crate::context::Context;
 use crate::decryption::Decryption;
 use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::job_output::CoordinatorOutput;
-use crate::ledger::{ExtensionPreview, Ledger, VerifiedDealing};
+use crate::ledger::{ExtensionPreview, IndexedRoster, Ledger, VerifiedDealing};
 use crate::log::{Log, Position};
 use crate::seam::{CloseReport, FinalDeadline, RoundState};
 use crate::summary::ShardSource;
@@ -209,6 +209,9 @@ impl Coordinator {
             }
             CoordinatorOutput::Dealing(VerifiedDealing(dealing)) => {
                 self.ledger.handle_dealing_check(dealing)
+            }
+            CoordinatorOutput::Roster(IndexedRoster(proposal)) => {
+                self.ledger.handle_indexed_roster(proposal)
             }
             CoordinatorOutput::ManifestCheck(ManifestCheck(digest, defect)) => {
                 self.approval.handle_manifest_check(digest, defect)

@@ -54,7 +54,7 @@ impl ExtensionPreview {
         for (position, record) in entries.iterate_records() {
             match &record.statement.body {
                 body @ RecordBody::Propose(signed) if is_proposed(body) => {
-                    copy.add_proposal(context, signed, position)
+                    copy.add_proposal(context, signed, position);
                 }
                 RecordBody::Approve(digest) => {
                     copy.add_approval(context, record.signer, digest, position);

@@ -3,6 +3,8 @@
 //!
 //! Its state is a function of the log alone, so it is the same on every node.
 
+#[cfg(test)]
+mod benchmark;
 mod endorsements;
 mod extensions;
 mod key_generation;
@@ -78,6 +80,9 @@ enum DealingCheck {
 /// A job's result: the dealing that the ledger waits for, or `None` if it is invalid.
 pub(crate) struct VerifiedDealing(pub Option<Arc<Dealing>>);
 
+/// A job's result: the roster of the proposal with this digest has its Merkle root and its index of keys.
+pub(crate) struct IndexedRoster(pub Digest);
+
 #[derive(Default)]
 pub(crate) struct Ledger {
     pub stage: Stage,
@@ -101,6 +106,8 @@ pub(crate) struct Ledger {
     /// The records that belong in the archive.
     transcript: BTreeSet<Position>,
     dealing_check: DealingCheck,
+    /// The proposals whose [`IndexedRoster`] is still being computed.
+    unindexed_rosters: BTreeSet<Digest>,
 }
 
 impl Ledger {
@@ -218,6 +225,10 @@ impl Ledger {
         self.dealing_check = DealingCheck::Done(dealing);
     }
 
+    pub fn handle_indexed_roster(&mut self, proposal: Digest) {
+        self.unindexed_rosters.remove(&proposal);
+    }
+
     /// Applies `record`, or returns `false` if a job has to check it first.
     pub fn try_apply(
         &mut self,
@@ -260,7 +271,20 @@ impl Ledger {
             RecordBody::EndorseKeys(signature) => {
                 self.add_key_endorsement(context, node, *signature)
             }
-            RecordBody::Propose(signed) => self.add_proposal(context, signed, position),
+            RecordBody::Propose(signed) => {
+                if let Some(digest) = self.add_proposal(context, signed, position)
+                    && let Motion::Open(manifest) = &signed.proposal.motion
+                {
+                    // That takes 0.1 s for 400,000 carriers, and the adoption needs it.
+                    let manifest = manifest.clone();
+                    self.unindexed_rosters.insert(digest);
+                    context.run_job("index_roster", move |_, _| {
+                        manifest.carriers.fill_caches();
+                        IndexedRoster(digest)
+                    });
+                }
+            }
+            RecordBody::Approve(digest) if self.unindexed_rosters.contains(digest) => return false,
             RecordBody::Approve(digest) => {
                 if let Some(proposal) = self.add_approval(context, node, digest, position) {
                     let summary = proposal.get_status().summary;
@@ -363,15 +387,24 @@ impl Ledger {
         })
     }
 
-    fn add_proposal(&mut self, context: &Context, signed: &SignedProposal, position: Position) {
+    /// Returns the proposal's digest if it is valid and new.
+    fn add_proposal(
+        &mut self,
+        context: &Context,
+        signed: &SignedProposal,
+        position: Position,
+    ) -> Option<Digest> {
         let motion = &signed.proposal.motion;
         if signed.proposal.round == context.round
             && self.check_motion(motion).is_ok()
             && self.check_capacity(motion).is_ok()
             && let Some(digest) = signed.verify(context.committee())
+            && self.proposals.get(&digest).is_none()
         {
             self.proposals.add(digest, motion, position);
+            return Some(digest);
         }
+        None
     }
 
     /// Counts the approval of `node`, and returns the proposal if that adopts it.

@@ -68,16 +68,14 @@ impl Proposals {
     }
 
     pub(super) fn add(&mut self, digest: Digest, motion: &Motion, position: Position) {
-        if self.get(&digest).is_none() {
-            self.0.push(ProposalState {
-                digest,
-                motion: motion.clone(),
-                approvals: NodeSet::default(),
-                objections: BTreeMap::new(),
-                is_adopted: false,
-                records: vec![position],
-            });
-        }
+        self.0.push(ProposalState {
+            digest,
+            motion: motion.clone(),
+            approvals: NodeSet::default(),
+            objections: BTreeMap::new(),
+            is_adopted: false,
+            records: vec![position],
+        });
     }
 
     pub(super) fn withdraw_from_late_voids(&mut self, node: NodeId) {

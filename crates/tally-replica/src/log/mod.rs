@@ -200,6 +200,7 @@ impl Log {
     pub fn take_synced(&mut self, context: &mut Context, view: &CloseView) -> Option<Arc<Batch>> {
         let batch = self.mempool.take_synced(context, view)?;
         self.add_record(context, &batch);
+        (self.outbox).push_large_record(context, &self.mempool, &batch);
         Some(batch)
     }
 
@@ -223,10 +224,7 @@ impl Log {
         view: &CloseView,
         are_workers_busy: bool,
     ) {
-        self.outbox.restore_records(context, &mut self.mempool);
-        for body in context.take_records() {
-            self.mempool.publish_record(context, body);
-        }
+        self.outbox.publish_records(context, &mut self.mempool);
         (self.mempool).fetch_missing(context, view, &self.peers, are_workers_busy);
     }
 }
