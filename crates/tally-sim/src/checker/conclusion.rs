@@ -1,4 +1,4 @@
-//! Checks each round after the run: its result, shares and archives, and the clients' verdicts.
+//! Checks each round after the run: its result and shares, and the clients' verdicts.
 
 use std::time::Duration;
 
@@ -12,14 +12,12 @@ use tally_protocol::{
     CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, Digest, ItemId, ItemKind,
     LANES_PER_CHUNK, LaneIndex, PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
 };
-use tally_replica::{BatchSource, StoredOutcomes};
 
-use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
 use crate::carriers::SentSubmission;
 use crate::fixture::{MIN_BIDS, get_carrier_key, get_round_id};
-use crate::topology::{HostId, Hosts};
-use crate::{Fault, Promise, Report, Violation};
+use crate::topology::Hosts;
+use crate::{Promise, Report, Violation};
 
 /// Returns those of the decrypted lanes' `totals` that one record of shares covers.
 pub(crate) fn select_chunk(totals: &[EncodedTotal], chunk: u32) -> &[EncodedTotal] {
@@ -257,99 +255,6 @@ impl Checker<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Audits each distinct archive of the honest nodes, and returns the accepted claims.
-    fn audit_archives(
-        &self,
-        round: RoundId,
-        hosts: &Hosts,
-        report: &mut Report,
-    ) -> Result<Vec<Claim>, Violation> {
-        let record = self.get_round(round);
-        let (mut archives, mut claims, mut skipped_count) = (Vec::new(), Vec::new(), 0);
-        for node in self.scenario.get_honest_nodes().iter() {
-            let files = hosts[HostId::coordinator(node)].disk.get_files(round);
-            let plan = files
-                .and_then(|files| files.read_archive_plan())
-                .filter(|plan| {
-                    record
-                        .checkpoint
-                        .as_ref()
-                        .is_none_or(|checkpoint| plan.is_final(&checkpoint.statement))
-                });
-            let (Some(files), Some(plan)) = (files, plan) else {
-                skipped_count += 1;
-                continue;
-            };
-            match StoredOutcomes::load(files, &plan) {
-                Some(outcomes) => {
-                    report.lost_certificate_count +=
-                        u64::from(!outcomes.has_every_certificate(&[files]))
-                }
-                None => report.lost_outcome_count += u64::from(plan.result.is_some()),
-            }
-            let mut archive = Vec::new();
-            if let Err(error) = plan.write_archive(
-                record.checkpoint.as_ref(),
-                files as &dyn BatchSource,
-                &mut archive,
-            ) {
-                let was_corrupted = self
-                    .scenario
-                    .faults
-                    .iter()
-                    .any(|scheduled| scheduled.fault == Fault::CorruptBatches(node));
-                require!(
-                    Promise::P4,
-                    was_corrupted,
-                    "node {node} cannot write its archive: {error}"
-                );
-                continue;
-            }
-            if archives.contains(&archive) {
-                continue;
-            }
-            let held_close_count = &mut report.held_close_count;
-            let checked_archive_count = &mut report.checked_archive_count;
-            let report =
-                tally_audit::audit_archive(&self.committee, &archive[..], 1).map_err(|error| {
-                    Violation {
-                        promise: Promise::P4,
-                        message: format!("the archive of node {node} fails the audit: {error}"),
-                    }
-                })?;
-            let is_same_set = report.bids.len() == record.model.counted_bids.len()
-                && report
-                    .bids
-                    .iter()
-                    .all(|bid| record.model.is_counted(&bid.id));
-            require!(
-                Promise::P4,
-                is_same_set || record.model.is_cancelled,
-                "the archive of node {node} has other bids than the log"
-            );
-            require!(
-                Promise::P4,
-                plan.declarations == report.declarations,
-                "node {node} serves other declarations than its archive has"
-            );
-            *checked_archive_count += u64::from(report.result.is_some() && !report.has_lane_shares);
-            if archives.is_empty() {
-                *held_close_count += report.holds.len() as u64;
-                record.check_awards(&report)?;
-                check_public_archive(&plan, files, &report)?;
-            }
-            claims = report.claims;
-            archives.push(archive);
-        }
-        require!(
-            Promise::P4,
-            !archives.is_empty(),
-            "no honest node has the archive of round {round}"
-        );
-        report.skipped_round_count += skipped_count;
-        Ok(claims)
     }
 
     /// Compares every verdict on a claim, that a node gave or a client believed, with the archive.

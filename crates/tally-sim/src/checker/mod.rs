@@ -12,10 +12,12 @@
 //! | [`history`] | The clients' bids and the time of the close, by the rules of `tally-history`. |
 //! | [`failover`] | That a client with time to spare finds the nodes that can take its bid. |
 //! | [`awards`] | What the exchange derives and each carrier is told, against the plaintext bids. |
-//! | [`conclusion`] | The result, shares, archives and claims of each round, after the run. |
+//! | [`conclusion`] | The result, shares and claims of each round, after the run. |
+//! | [`archives`] | Each honest firm's archive, after the run. |
 //! | [`liveness`] | That a round stalls only without a quorum of share holders. |
 
 mod answers;
+mod archives;
 mod awards;
 mod claims;
 mod conclusion;

@@ -21,6 +21,7 @@ mod regressions;
 mod restarts;
 mod rounds;
 mod seeds;
+mod shards;
 mod timely_bids;
 mod verdicts;
 mod withdrawals;

@@ -1,0 +1,179 @@
+//! Assembles each honest firm's archive from its logs' disks, and audits it.
+
+use std::sync::Arc;
+
+use tally_history::LogId;
+use tally_protocol::{Checkpoint, Claim, NodeId, NodeSet, RoundId};
+use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, StoredOutcomes};
+
+use super::public_archive::check_public_archive;
+use super::{Checker, require};
+use crate::disk::RoundFiles;
+use crate::topology::{HostId, Hosts};
+use crate::{Fault, Promise, Report, Violation};
+
+/// One host's files of an ended round, with their final plan.
+struct FinalFiles<'a> {
+    node: NodeId,
+    files: &'a RoundFiles,
+    plan: Arc<ArchivePlan>,
+}
+
+impl<'a> FinalFiles<'a> {
+    fn load(hosts: &'a Hosts, id: HostId, checkpoint: &Checkpoint) -> Option<Self> {
+        let files = hosts[id].disk.get_files(checkpoint.round)?;
+        let plan = Arc::new(
+            files
+                .read_archive_plan()
+                .filter(|plan| plan.is_final(checkpoint))?,
+        );
+        Some(Self {
+            node: id.node,
+            files,
+            plan,
+        })
+    }
+
+    fn count_losses(&self, report: &mut Report) {
+        match StoredOutcomes::load(self.files, &self.plan) {
+            Some(outcomes) => {
+                report.lost_certificate_count +=
+                    u64::from(!outcomes.has_every_certificate(&[self.files]))
+            }
+            None => report.lost_outcome_count += u64::from(self.plan.result.is_some()),
+        }
+    }
+}
+
+/// The files of every log of a round, the control log first.
+struct FirmFiles<'a>(Vec<FinalFiles<'a>>);
+
+impl BatchSource for FirmFiles<'_> {
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        self.0.iter().find_map(|log| log.files.read_batch(id))
+    }
+}
+
+impl Checker<'_> {
+    /// Returns the files of the shard `log` at `node`. In place of a backfill, a firm that lacks them has
+    /// those of an honest peer whose plan is certified.
+    fn find_shard_files<'h>(
+        &self,
+        hosts: &'h Hosts,
+        id: HostId,
+        checkpoint: &Checkpoint,
+        report: &mut Report,
+    ) -> Result<FinalFiles<'h>, Violation> {
+        let LogId::Shard(shard) = id.log else {
+            unreachable!("id is the host of a shard");
+        };
+        let own = FinalFiles::load(hosts, id, checkpoint);
+        match &own {
+            Some(own) => own.count_losses(report),
+            None => report.skipped_round_count += 1,
+        }
+        let peers = self.scenario.get_honest_nodes().iter();
+        let mut peers =
+            peers.filter_map(|peer| FinalFiles::load(hosts, id.with_node(peer), checkpoint));
+        let certified = peers.find(|peer| {
+            (peer.plan)
+                .verify_shard(&self.committee, shard, checkpoint)
+                .is_ok()
+        });
+        let certified = certified.ok_or_else(|| Violation {
+            promise: Promise::P4,
+            message: format!("no honest node has a certified plan of {}", id.log),
+        })?;
+        Ok(own.unwrap_or(certified))
+    }
+
+    fn was_corrupted(&self, nodes: NodeSet) -> bool {
+        let mut faults = self.scenario.faults.iter();
+        faults.any(|scheduled| matches!(scheduled.fault, Fault::CorruptBatches(node) if nodes.contains(node)))
+    }
+
+    /// Audits each distinct archive of the honest firms, and returns the accepted claims.
+    pub(super) fn audit_archives(
+        &self,
+        round: RoundId,
+        hosts: &Hosts,
+        report: &mut Report,
+    ) -> Result<Vec<Claim>, Violation> {
+        let record = self.get_round(round);
+        let checkpoint = record.checkpoint.as_ref().expect("the round has ended");
+        let (mut archives, mut claims) = (Vec::new(), Vec::new());
+        for node in self.scenario.get_honest_nodes().iter() {
+            let Some(control) =
+                FinalFiles::load(hosts, HostId::coordinator(node), &checkpoint.statement)
+            else {
+                report.skipped_round_count += 1;
+                continue;
+            };
+            let mut logs = LogId::list_all(self.scenario.get_shard_count(round)).split_off(1);
+            match logs.is_empty() {
+                true => control.count_losses(report),
+                // The archive of a cancelled round has no submissions.
+                false if record.model.is_cancelled => logs.clear(),
+                false => {}
+            }
+            let mut source = FirmFiles(vec![control]);
+            for log in logs {
+                source.0.push(self.find_shard_files(
+                    hosts,
+                    HostId::new(log, node),
+                    &checkpoint.statement,
+                    report,
+                )?);
+            }
+            let shard_plans = Vec::from_iter(source.0[1..].iter().map(|shard| shard.plan.clone()));
+            let (plan, mut archive) = (source.0[0].plan.with_shards(&shard_plans), Vec::new());
+            if let Err(error) =
+                plan.write_archive(Some(checkpoint), &source as &dyn BatchSource, &mut archive)
+            {
+                require!(
+                    Promise::P4,
+                    self.was_corrupted(source.0.iter().map(|log| log.node).collect()),
+                    "node {node} cannot write its archive: {error}"
+                );
+                continue;
+            }
+            if archives.contains(&archive) {
+                continue;
+            }
+            let audit =
+                tally_audit::audit_archive(&self.committee, &archive[..], 1).map_err(|error| {
+                    Violation {
+                        promise: Promise::P4,
+                        message: format!("the archive of node {node} fails the audit: {error}"),
+                    }
+                })?;
+            let is_same_set = audit.bids.len() == record.model.counted_bids.len()
+                && (audit.bids.iter()).all(|bid| record.model.is_counted(&bid.id));
+            require!(
+                Promise::P4,
+                is_same_set || record.model.is_cancelled,
+                "the archive of node {node} has other bids than the log"
+            );
+            require!(
+                Promise::P4,
+                plan.declarations == audit.declarations,
+                "node {node} serves other declarations than its archive has"
+            );
+            report.checked_archive_count +=
+                u64::from(audit.result.is_some() && !audit.has_lane_shares);
+            if archives.is_empty() {
+                report.held_close_count += audit.holds.len() as u64;
+                record.check_awards(&audit)?;
+                check_public_archive(&plan, &source, &audit)?;
+            }
+            claims = audit.claims;
+            archives.push(archive);
+        }
+        require!(
+            Promise::P4,
+            !archives.is_empty(),
+            "no honest node has the archive of round {round}"
+        );
+        Ok(claims)
+    }
+}
