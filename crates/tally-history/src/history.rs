@@ -1,7 +1,7 @@
 //! What the clients of one round sent and got back. Times are in milliseconds after the close.
 
 use std::collections::{BTreeMap, HashMap};
-use std::io;
+use std::io::{self, BufRead};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_client::{Evidence, Verdict};
 use tally_protocol::{
-    CarrierIndex, Certificate, Committee, Digest, ItemId, LaneIndex, Manifest, NodeId, NodeSet,
-    Outcome, OutcomeRoot, Reason, Receipt, Refusal, ResultSummary, RoundId, RoundKeys, ShardIndex,
-    Signature, Signed, VerifiedRound,
+    CarrierIndex, Certificate, Committee, Digest, Format, ItemId, LaneIndex, Manifest, NodeId,
+    NodeSet, Outcome, OutcomeRoot, Reason, Receipt, Refusal, ResultSummary, Roster, RoundId,
+    RoundKeys, ShardIndex, Signature, Signed, VerifiedRound,
 };
 
 use crate::file::{Magic, read_file, write_file};
@@ -139,11 +139,12 @@ pub struct LinkEffect {
 pub struct History {
     pub(crate) committee: Digest,
     pub(crate) round: RoundId,
+    #[borsh(serialize_with = "serialize_manifest")]
     pub(crate) manifest: Arc<Manifest>,
     /// The faults of the coordinators' processes.
     pub timeline: Timeline,
     /// For each of several shards, the faults of the processes that host it. A shard without an entry has `timeline`.
-    /// In a file it follows the other fields, with `keys`, and only if the round has several shards.
+
     #[borsh(skip)]
     pub shard_timelines: Vec<Timeline>,
     /// The keys that the shards' committees follow from.
@@ -190,6 +191,22 @@ pub struct History {
     root_indices: HashMap<Digest, usize>,
     #[borsh(skip)]
     refusal_indices: HashMap<Signature, usize>,
+}
+
+/// The last format whose manifest a file has in the place of `History::manifest`. Other programs read that layout.
+const BASE_FORMAT: Format = Format::V4;
+
+/// What a file has after the encoded [`History`] if the round's format is later than [`BASE_FORMAT`]: the
+/// manifest without its roster, `keys` and `shard_timelines`.
+type Extension = (Manifest, Option<Certificate<RoundKeys>>, Vec<Timeline>);
+
+fn serialize_manifest<W: io::Write>(manifest: &Arc<Manifest>, writer: &mut W) -> io::Result<()> {
+    let format = manifest.format.min(BASE_FORMAT);
+    Manifest {
+        format,
+        ..Manifest::clone(manifest)
+    }
+    .serialize(writer)
 }
 
 fn serialize_result<W: io::Write>(
@@ -393,9 +410,16 @@ impl History {
 
     /// Writes the history to `path`.
     pub fn write(&self, path: &Path) -> Result<()> {
-        write_file(path, MAGIC, |output| match self.has_shard_logs() {
-            true => (self, &self.keys, &self.shard_timelines).serialize(output),
-            false => self.serialize(output),
+        write_file(path, MAGIC, |output| {
+            self.serialize(output)?;
+            if self.manifest.format > BASE_FORMAT {
+                let manifest = Manifest {
+                    carriers: Roster::default(),
+                    ..Manifest::clone(&self.manifest)
+                };
+                (manifest, &self.keys, &self.shard_timelines).serialize(output)?;
+            }
+            Ok(())
         })
     }
 
@@ -403,8 +427,14 @@ impl History {
     pub fn read(path: &Path) -> Result<Self> {
         let history = read_file(path, MAGIC, |input| {
             let mut history = Self::deserialize_reader(input)?;
-            if history.has_shard_logs() {
-                (history.keys, history.shard_timelines) = <_>::deserialize_reader(input)?;
+            if !input.fill_buf()?.is_empty() {
+                let (manifest, keys, shard_timelines) = Extension::deserialize_reader(input)?;
+                let carriers = history.manifest.carriers.clone();
+                history.manifest = Arc::new(Manifest {
+                    carriers,
+                    ..manifest
+                });
+                (history.keys, history.shard_timelines) = (keys, shard_timelines);
             }
             Ok(Self {
                 is_from_file: true,

@@ -533,3 +533,16 @@ fn only_a_history_from_a_file_may_lack_the_events() {
     run.history.is_from_file = true;
     assert!(run.get_failed_names().is_empty());
 }
+
+#[test]
+fn file_of_a_later_format_starts_with_that_of_version_4() {
+    let (directory, mut history) = (tempfile::tempdir().unwrap(), Fixture::new().history);
+    let path = directory.path().join("history");
+    let [base, current] = [Format::V4, Format::CURRENT].map(|format| {
+        Arc::make_mut(&mut history.manifest).format = format;
+        history.write(&path).unwrap();
+        assert_eq!(History::read(&path).unwrap().manifest, history.manifest);
+        std::fs::read(&path).unwrap()
+    });
+    assert!(current.starts_with(&base));
+}
