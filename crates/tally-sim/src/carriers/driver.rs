@@ -174,14 +174,11 @@ impl Simulation<'_> {
     ) {
         let timeout = request.timeout();
         let carrier_index = self.carriers.get_carrier_index(operation);
-        let round = match &request.call {
-            Call::Submit { submission, .. } => Some(submission.header().round),
-            Call::Outcomes { round, .. } => Some(*round),
-            _ => (self.carriers.get_client(carrier_index).round.as_ref()).map(|round| round.id()),
+        let log = match (operation, &self.carriers.clients[&carrier_index].round) {
+            (OperationId::Transfer(index), _) => self.carriers.uploads[index].log,
+            (_, Some(round)) => self.scenario.get_carrier_log(round.id(), carrier_index),
+            (_, None) => LogId::Control,
         };
-        let log = round.map_or(LogId::Control, |round| {
-            self.scenario.get_carrier_log(round, carrier_index)
-        });
         let host = HostId::new(log, request.node);
         let pending = PendingRequest {
             carrier_index,

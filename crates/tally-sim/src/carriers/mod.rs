@@ -23,6 +23,7 @@ use rand::seq::IndexedRandom;
 use tally_client::{
     DeliveryOptions, ItemReport, NodeHealth, Operation, Transfer, Verdict, Watch, decode_round,
 };
+use tally_history::LogId;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{ItemKind, NodeId, RoundId, RoundStatus, Submission, VerifiedRound};
 use tally_replica::RequestId;
@@ -82,6 +83,8 @@ struct Client {
 struct Upload {
     carrier_index: u32,
     transfer: Driver<Transfer>,
+    /// The log of the shard of the key that has signed them.
+    log: LogId,
     /// Indices into [`Carriers::submissions`].
     submission_indices: Range<usize>,
     /// The only node that gets them until the set is closed, so that failover hides no lost bid.
@@ -266,6 +269,7 @@ impl Simulation<'_> {
             return;
         };
         let now = self.now();
+        let log = LogId::select(&first.header().carrier, round.shard_count());
         let is_faulty = self.scenario.rounds[round_index].has_faulty_carriers;
         let is_pinned =
             is_faulty && round.authenticate(first).is_ok() && self.random.random_bool(0.4);
@@ -295,6 +299,7 @@ impl Simulation<'_> {
         self.carriers.uploads.push(Upload {
             carrier_index,
             transfer: Driver::new(transfer),
+            log,
             submission_indices: first_index..self.carriers.submissions.len(),
             pinned_node,
         });

@@ -4,7 +4,7 @@
 
 use std::ops::RangeInclusive;
 
-use tally_history::{History, NodeState, SendRecord, Timeline};
+use tally_history::{History, LogId, NodeState, SendRecord, Timeline};
 use tally_protocol::{NodeId, NodeSet, RoundId};
 
 use super::{Checker, require};
@@ -28,7 +28,19 @@ impl Checker<'_> {
         let first_close_ms = close_times.map_or(0, |(round, close_time)| {
             round.manifest().close_time.0 as i64 - close_time.0 as i64
         });
-        let start_ms = match history.extension_ms {
+        let log = history.get_carrier_log(send.carrier);
+        let extension_ms = match log {
+            LogId::Control => history.extension_ms,
+            // A shard that never follows the extension has an outage instead.
+            LogId::Shard(_) => history.extension_ms.map(|_| {
+                let time = record
+                    .model
+                    .close_time
+                    .and_then(|close| record.logs[&log].shard.find_opening_time(close));
+                time.map_or(0, |time| self.to_history_time(round, time))
+            }),
+        };
+        let start_ms = match extension_ms {
             Some(time_ms) if send.sent_at_ms >= first_close_ms => time_ms.max(send.sent_at_ms),
             _ => send.sent_at_ms,
         };

@@ -71,7 +71,7 @@ impl Checker<'_> {
                 self.execute_control_block(round, height, &submissions, &records, now)
             }
             LogId::Shard(_) => {
-                self.execute_shard_block(round, id.log, height, submissions, &records)
+                self.execute_shard_block(round, id.log, height, submissions, &records, now)
             }
         }
     }

@@ -20,6 +20,8 @@ const HOLD_TOLERANCE: Duration = Duration::from_millis(300);
 /// A shard's votes on one close of bidding.
 #[derive(Default)]
 struct Votes {
+    /// When the log had the directive of this close.
+    opened_at: Option<Duration>,
     seals: NodeSet,
     holds: NodeSet,
     /// Whether a blocking minority's holds came before a weak quorum's seals.
@@ -41,6 +43,10 @@ impl ShardModel {
         (self.votes.get(&close_time)).is_some_and(|votes| votes.is_sealed)
     }
 
+    pub(super) fn find_opening_time(&self, close_time: Timestamp) -> Option<Duration> {
+        self.votes.get(&close_time)?.opened_at
+    }
+
     /// Returns the close of the bids, while they are open.
     fn get_close_time(&self) -> Option<Timestamp> {
         match self.directive? {
@@ -59,7 +65,7 @@ impl ShardModel {
         }
     }
 
-    fn execute_record(&mut self, committee: &Committee, record: &Signed<Record>) {
+    fn execute_record(&mut self, committee: &Committee, record: &Signed<Record>, now: Duration) {
         if let RecordBody::Directive(directive) = record.statement.body {
             let relays = self.relays.entry(directive).or_default();
             if relays.insert(record.signer) && relays.len() == committee.weak_quorum() {
@@ -74,6 +80,7 @@ impl ShardModel {
             return;
         };
         let votes = self.votes.entry(current).or_default();
+        votes.opened_at.get_or_insert(now);
         match record.statement.body {
             RecordBody::Hold { close_time } if close_time == current => {
                 votes.holds.insert(record.signer);
@@ -101,6 +108,7 @@ impl Checker<'_> {
         height: u64,
         submissions: Vec<BatchId>,
         records: &[BatchId],
+        now: Duration,
     ) -> Result<(), Violation> {
         let record = self.get_round_mut(round);
         let close_time = (record.model.manifest.as_ref()).map(|manifest| manifest.close_time);
@@ -119,7 +127,7 @@ impl Checker<'_> {
             let batch = self.get_ordered_batch(height, id)?;
             let shard = &mut self.rounds[get_round_index(round)].get_log_mut(log).shard;
             (batch.record().into_iter())
-                .for_each(|record| shard.execute_record(&self.committee, record));
+                .for_each(|record| shard.execute_record(&self.committee, record, now));
             self.count_shard_bids(round, log)?;
         }
         self.check_directive(round, log)

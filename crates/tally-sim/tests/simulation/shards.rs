@@ -220,16 +220,16 @@ fn split_of_one_shard_delays_decryption_and_holds_nothing() {
     assert_eq!(report.held_close_count, 0);
 }
 
-/// The first shard seals, and then verifies nothing. Every coordinator has the other shard's totals meanwhile.
+/// The first shard seals, and is then cut off from all coordinators. Every coordinator has the other shard's totals meanwhile.
 #[test]
 fn closed_set_is_not_decrypted_without_the_totals_of_every_shard() {
-    let backlog = Fault::JobBacklog(select_nodes(1..=4));
+    let lost_reports = Fault::InternalPartition(select_nodes(1..=4));
     let scenario = create_scenario(14, 4, 3, 2);
     let scenario = scenario.with_machine_fault(
         FIRST_SHARD,
         Milestone::Seal.offset_by(0),
         FaultEnd::After(15_000),
-        backlog,
+        lost_reports,
     );
     let report = run_to_result(&scenario);
     assert!(get_interval_ms(&report, Milestone::Seal, Shares) >= 15_000);
