@@ -63,7 +63,7 @@ fn hash_possession(
 }
 
 /// Derives a key that reveals nothing about `identity`, or about any other round's or shard's key.
-pub(crate) fn derive_delegated_key(
+pub fn derive_delegated_key(
     committee: &Committee,
     round: RoundId,
     identity: &SigningKey,

@@ -61,7 +61,7 @@ pub use committee::{
     Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member,
     Succession, SuccessionError, SuccessionKey,
 };
-pub use delegation::Delegation;
+pub use delegation::{Delegation, derive_delegated_key};
 pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use events::RoundEvents;

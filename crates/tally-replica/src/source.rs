@@ -16,6 +16,12 @@ pub trait BatchSource: Sync {
         Some(self.read_batch(id)?.bytes().get(range)?.to_vec())
     }
 
+    /// Returns the concatenated [`Self::read_range`] of each of `ranges`.
+    fn read_ranges(&self, ranges: &[(BatchId, std::ops::Range<usize>)]) -> Option<Vec<u8>> {
+        let parts = (ranges.iter()).map(|(id, range)| self.read_range(id, range.clone()));
+        Some(parts.collect::<Option<Vec<_>>>()?.concat())
+    }
+
     /// Returns the intact records under `key`. A source need not have any.
     fn read_cache(&self, _key: CacheKey) -> Vec<Bytes> {
         Vec::new()

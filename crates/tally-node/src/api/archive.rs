@@ -126,22 +126,17 @@ impl Archive {
 }
 
 impl Api {
-    async fn load_ended_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
+    async fn load_ended_source(&self, round: RoundId) -> HttpResult<Option<Source>> {
         let storage = self.storage.clone();
-        self.read_disk(move || {
-            let stored = storage.open_ended_round(round)?;
-            Ok(stored.map(|stored| {
-                Archive::create_full(Source {
-                    plan: Arc::new(stored.plan),
-                    checkpoint: Some(stored.checkpoint),
-                    batches: stored.files,
-                })
-            }))
-        })
-        .await
+        let stored = self.read_disk(move || storage.open_ended_round(round));
+        Ok(stored.await?.map(|stored| Source {
+            plan: Arc::new(stored.plan),
+            checkpoint: Some(stored.checkpoint),
+            batches: stored.files,
+        }))
     }
 
-    async fn load_current_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
+    async fn load_current_source(&self, round: RoundId) -> HttpResult<Option<Source>> {
         let call = self.inbox.call(Priority::High, move |current| {
             let has_result = current.replica.get_result().is_some();
             (has_result && current.batches.round == round)
@@ -154,24 +149,25 @@ impl Api {
             let message = format!("this node is verifying the decryption shares of round {round}");
             HttpError::new(ErrorCode::Overloaded, message)
         })?;
-        let source = Source {
+        Ok(Some(Source {
             plan,
             checkpoint: None,
             batches,
-        };
-        Ok(Some(run_blocking(|| Archive::create_full(source)).await))
+        }))
     }
 
     async fn get_full_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
         self.check_not_abandoned(round)?;
         let (api, cache) = (self.clone(), &self.get_caches(round).archives);
         let load = async move {
-            let archive = if api.has_ended(round) {
-                api.load_ended_archive(round).await?
+            let source = if api.has_ended(round) {
+                api.load_ended_source(round).await?
             } else {
-                api.load_current_archive(round).await?
+                api.load_current_source(round).await?
             };
-            archive.ok_or_else(|| create_unavailable_error("archive", round))
+            let mut source = source.ok_or_else(|| create_unavailable_error("archive", round))?;
+            (source.plan, source.batches) = api.attach_shards(source.plan, source.batches).await?;
+            Ok(run_blocking(|| Archive::create_full(source)).await)
         };
         cache.get_or_load(round, load).await
     }

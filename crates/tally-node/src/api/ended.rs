@@ -37,8 +37,8 @@ impl Api {
             Ok((outcomes, stored.files, received))
         };
         let load = async move { api.read_disk(read).await };
-        let cache_index = slot.shard().map_or(0, |shard| usize::from(shard.0) + 1);
-        self.outcomes[cache_index].get_or_load(round, load).await
+        let cache = &self.get_slot_caches(slot).outcomes;
+        cache.get_or_load(round, load).await
     }
 
     pub(super) async fn get_ending(

@@ -15,7 +15,9 @@ mod progress;
 mod representation;
 mod requests;
 mod routing;
+mod shard_archives;
 mod shard_requests;
+mod shard_updates;
 mod sources;
 mod status;
 mod timings;
@@ -36,9 +38,8 @@ use tower_http::cors::CorsLayer;
 
 use self::awards::RoundAwards;
 use self::cache::Cache;
-use self::ended::EndedOutcomes;
 pub use self::openapi::get_openapi_document;
-use self::sources::Caches;
+use self::sources::{Caches, SlotCaches};
 use self::status::StatusCache;
 use crate::authenticator::Authenticator;
 use crate::backfill::Inventory;
@@ -96,7 +97,7 @@ pub(crate) struct Api {
     caches: [Caches; 2],
     awards: Cache<RoundId, RoundAwards>,
     /// For the control log, and then for each shard.
-    outcomes: Vec<Cache<RoundId, EndedOutcomes>>,
+    slot_caches: Vec<SlotCaches>,
 }
 
 impl Api {
@@ -130,7 +131,7 @@ impl Api {
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),
             awards: Cache::new(4, true),
-            outcomes: Vec::from_iter((0..=Manifest::MAX_SHARDS).map(|_| Cache::new(2, true))),
+            slot_caches: Vec::from_iter((0..=Manifest::MAX_SHARDS).map(|_| SlotCaches::new())),
         });
         let weak_api = Arc::downgrade(&api);
         let release_archives = move || _ = weak_api.upgrade().inspect(|api| api.release_archives());
@@ -145,7 +146,10 @@ impl Api {
             caches.archives.clear();
             caches.public_archives.clear();
         });
-        self.outcomes.iter().for_each(Cache::clear);
+        for caches in &self.slot_caches {
+            caches.outcomes.clear();
+            caches.archives.clear();
+        }
         self.awards.clear();
     }
 

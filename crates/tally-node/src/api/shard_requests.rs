@@ -1,21 +1,39 @@
 //! What a coordinator asks its shards. A slot of its own process and one on a further machine run the
 //! same handler.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::encoding::encode;
 use tally_protocol::{RoundId, ShardIndex};
+use tally_replica::BatchId;
 
 use super::Api;
+use super::participation::count_bids;
+use super::sources::create_unavailable_error;
+use crate::backfill::ShardUpdate;
 use crate::http::{HttpError, HttpResult};
+use crate::network::run_blocking;
 
 /// Each variant names the type of its reply.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum ShardQuery {
     /// `Participation`.
     Participation(RoundId),
+    /// A `PlanPage`.
+    Plan {
+        round: RoundId,
+        start: u32,
+        has_claims: bool,
+    },
+    /// The bytes of a batch of the archive.
+    Batch(RoundId, BatchId),
+    /// The concatenated bytes.
+    Ranges(RoundId, Vec<(BatchId, Range<usize>)>),
+    /// A `ShardState`.
+    Update(ShardUpdate),
 }
 
 /// The encoded reply, or the message of an error.
@@ -54,13 +72,39 @@ impl Api {
     }
 
     async fn answer_shard_query(self: &Arc<Self>, shard: ShardIndex, query: ShardQuery) -> Reply {
-        let answer = async {
+        let open_archive = async |round| {
             let slot = self.get_shard_slot(shard)?;
-            HttpResult::Ok(match query {
-                ShardQuery::Participation(round) => {
-                    encode(&super::participation::count_bids(&slot, round).await?)
+            self.open_shard_archive(&slot, round).await
+        };
+        let encode_part = |round, part: Option<Vec<u8>>| {
+            part.ok_or_else(|| create_unavailable_error("archive", round))
+        };
+        let answer = async {
+            match query {
+                ShardQuery::Participation(round) => Ok(encode(
+                    &count_bids(&*self.get_shard_slot(shard)?, round).await?,
+                )),
+                ShardQuery::Plan {
+                    round,
+                    start,
+                    has_claims,
+                } => {
+                    let archive = open_archive(round).await?;
+                    let read = move || Some(encode(&archive.get_page(start, has_claims)?));
+                    encode_part(round, run_blocking(read).await)
                 }
-            })
+                ShardQuery::Batch(round, id) => {
+                    let archive = open_archive(round).await?;
+                    let read = move || Some(encode(&&archive.batches.read_batch(&id)?.bytes()[..]));
+                    encode_part(round, run_blocking(read).await)
+                }
+                ShardQuery::Ranges(round, ranges) => {
+                    let archive = open_archive(round).await?;
+                    let read = move || Some(encode(&archive.batches.read_ranges(&ranges)?));
+                    encode_part(round, run_blocking(read).await)
+                }
+                ShardQuery::Update(update) => Ok(encode(&self.apply_update(shard, update).await?)),
+            }
         };
         answer.await.map_err(|error| error.0.message)
     }

@@ -14,7 +14,9 @@ use super::Api;
 use super::archive::Archive;
 use super::cache::Cache;
 use super::documents::Document;
+use super::ended::EndedOutcomes;
 use super::representation::Representations;
+use super::shard_archives::ShardArchive;
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
@@ -47,6 +49,22 @@ impl Caches {
     }
 }
 
+/// What is loaded of the rounds that have ended in one log.
+pub(super) struct SlotCaches {
+    pub outcomes: Cache<RoundId, EndedOutcomes>,
+    pub archives: Cache<RoundId, ShardArchive>,
+}
+
+impl SlotCaches {
+    pub fn new() -> Self {
+        Self {
+            outcomes: Cache::new(2, true),
+            // The coordinator's archive, which loads these, has been charged.
+            archives: Cache::new(4, false),
+        }
+    }
+}
+
 pub(super) fn create_unavailable_error(name: &str, round: RoundId) -> HttpError {
     HttpError::new(
         ErrorCode::NotAvailable,
@@ -62,6 +80,10 @@ impl Api {
     /// Ended rounds have their own caches, so that requests for them cannot evict the current one.
     pub(super) fn get_caches(&self, round: RoundId) -> &Caches {
         &self.caches[usize::from(self.has_ended(round))]
+    }
+
+    pub(super) fn get_slot_caches(&self, slot: &Slot) -> &SlotCaches {
+        &self.slot_caches[slot.shard().map_or(0, |shard| usize::from(shard.0) + 1)]
     }
 
     /// Runs `read` off the network threads, after the disk reads that were requested before it. A

@@ -73,7 +73,8 @@ impl Inventory {
     /// Returns whether `round` is not cancelled, abandoned or awarded, as far as this node knows.
     fn can_lack_awards(&self, round: RoundId) -> bool {
         let checkpoint = self.storage.get_checkpoint(round);
-        checkpoint.is_none_or(|end| end.statement.conclusion.get_cancellation().is_none())
+        self.is_coordinator()
+            && checkpoint.is_none_or(|end| end.statement.conclusion.get_cancellation().is_none())
             && !self.storage.is_abandoned(round)
             && !self.storage.has_awards(round)
     }

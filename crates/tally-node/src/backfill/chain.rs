@@ -11,6 +11,9 @@ impl Client {
     /// Stores each earlier committee that a weak quorum of the peers reports.
     pub fn backfill_chain(&self) {
         let (inventory, storage) = (&self.inventory, &self.inventory.storage);
+        if !inventory.is_coordinator() {
+            return;
+        }
         let earliest = storage.get_chain().get_earliest_round();
         if earliest > RoundId(1) {
             let replies = self.ask_peers(self.peers, earliest, Query::Chain, STATE_TIMEOUT);

@@ -56,12 +56,14 @@ impl Client {
     pub fn run(&self) {
         let inventory = &self.inventory;
         let (mut next_pass, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
-        let mut last_round = None;
+        let mut known_rounds = Vec::new();
         loop {
             let is_idle = || !self.is_close_near() && inventory.find_pending().is_none();
             let has_changed =
                 inventory.inspect_suspect_rounds() | inventory.check_award_files(is_idle);
-            if std::mem::replace(&mut last_round, inventory.list_rounds().next()) != last_round
+            if std::mem::replace(&mut known_rounds, inventory.list_rounds().collect())
+                != known_rounds
+                || inventory.has_shard_change.swap(false, Ordering::Relaxed)
                 || has_changed
             {
                 (next_pass, retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
@@ -93,7 +95,7 @@ impl Client {
         let (inventory, mut responders) = (&self.inventory, None);
         for round in inventory.list_rounds().take_while(|_| !self.is_stopping()) {
             let mut reports = None;
-            if inventory.storage.can_be_abandoned(round) {
+            if inventory.is_coordinator() && inventory.storage.can_be_abandoned(round) {
                 let responders =
                     *responders.get_or_insert_with(|| self.find_responders(self.peers));
                 let reports = reports.insert(self.collect_reports(round, responders));

@@ -1,7 +1,9 @@
 //! Restores the checkpoint, manifest, result, claims and ending of a round without its archive.
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_protocol::{NodeId, PublishedDeclarations, RoundId, Timestamp, VerifiedRound};
+use tally_protocol::{
+    Certificate, Checkpoint, NodeId, PublishedDeclarations, RoundId, Timestamp, VerifiedRound,
+};
 use tally_replica::ArchivePlan;
 
 use super::attempts::Part;
@@ -74,8 +76,18 @@ impl Client {
         requires_manifest: bool,
         end_time: Timestamp,
     ) -> Result<()> {
-        let storage = &self.inventory.storage;
-        let (plan, checkpoint) = self.fetch_plan(id, peer, Query::Documents)?;
+        let fetched = self.fetch_plan(id, peer, Query::Documents)?;
+        self.store_documents(fetched, requires_manifest, end_time)
+    }
+
+    /// Verifies and stores the documents in a result of [`Self::fetch_plan`].
+    pub fn store_documents(
+        &self,
+        (plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>),
+        requires_manifest: bool,
+        end_time: Timestamp,
+    ) -> Result<()> {
+        let (storage, id) = (&self.inventory.storage, checkpoint.statement.round);
         let plan = select_documents(plan);
         if requires_manifest || plan != ArchivePlan::default() {
             let round = self.verify_manifest_and_result(id, &plan)?;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tally_protocol::encoding::hash;
 use tally_protocol::{Format, RoundId, Timestamp};
-use tally_replica::OutcomeMerger;
+use tally_replica::{ArchivePlan, OutcomeMerger};
 
 use super::Inventory;
 use super::attempts::Part;
@@ -24,22 +24,40 @@ pub(super) struct RoundState {
     has_damaged_batch: bool,
     /// Release 0.1.0 stored no outcomes, so a version 1 round need not have any.
     pub requires_outcomes: bool,
+    /// It is 1 if the manifest is missing.
+    pub shard_count: u8,
+    /// A slot has no documents but those in its plan.
+    is_slot: bool,
+    /// A slot then keeps only the manifest and keys, and need not have those.
+    is_cancelled: bool,
     /// An abandoned round has no archive, receipts or checkpoint to restore.
     is_abandoned: bool,
     pub abandoned_documents: AbandonedDocuments,
     inspected_at: Instant,
 }
 
+pub(super) fn get_shard_count(plan: &ArchivePlan) -> u8 {
+    (plan.round.as_ref()).map_or(1, |round| round.manifest.shard_count.get())
+}
+
 impl RoundState {
+    /// Returns the number of shards whose parts an audit of this log's part needs.
+    pub fn count_required_shards(&self) -> u8 {
+        match self.is_slot || self.is_cancelled || self.shard_count == 1 {
+            true => 0,
+            false => self.shard_count,
+        }
+    }
+
     /// Returns whether the node should have `part`, and does not.
     pub fn is_missing(&self, part: Part) -> bool {
         match part {
-            _ if self.is_abandoned => false,
+            _ if self.is_abandoned || self.is_slot && self.is_cancelled => false,
             Part::Archive => self.archive == ArchiveState::Missing || self.has_damaged_batch,
             Part::Outcomes => {
                 self.requires_outcomes && (self.summary.outcomes).is_some_and(|own| !own.is_intact)
             }
-            Part::Documents => !self.summary.has_documents,
+            Part::Documents => !self.summary.has_documents && !self.is_slot,
             Part::Awards => false,
         }
     }
@@ -50,10 +68,12 @@ impl RoundState {
             || match part {
                 Part::Outcomes => (self.summary.outcomes).is_some_and(|own| !own.is_complete),
                 Part::Documents => {
-                    !(matches!(self.archive, ArchiveState::Complete { .. })
+                    !(self.is_slot
+                        || matches!(self.archive, ArchiveState::Complete { .. })
                         || self.summary.has_manifest && self.summary.has_ending)
                 }
-                Part::Archive | Part::Awards => false,
+                Part::Archive => self.is_cancelled && self.archive == ArchiveState::Missing,
+                Part::Awards => false,
             }
     }
 
@@ -102,6 +122,7 @@ impl Inventory {
                 state.summary,
                 state.has_damaged_batch,
                 state.abandoned_documents,
+                (state.is_abandoned, state.is_cancelled),
             )
         };
         let (mut has_changed, damaged) = (false, self.storage.list_damaged_rounds());
@@ -145,6 +166,10 @@ impl Inventory {
             summary: RoundSummary::default(),
             has_damaged_batch: false,
             requires_outcomes: false,
+            is_cancelled: (self.storage.get_checkpoint(round))
+                .is_some_and(|end| end.statement.conclusion.get_cancellation().is_some()),
+            shard_count: 1,
+            is_slot: !self.is_coordinator(),
             is_abandoned: self.storage.is_abandoned(round),
             abandoned_documents: AbandonedDocuments::None,
             inspected_at: Instant::now(),
@@ -179,11 +204,13 @@ impl Inventory {
         let Some(stored) = storage.open_ended_round(round)? else {
             if let Some((plan, _)) = storage.read_documents(round)? {
                 (summary.has_documents, summary.has_manifest) = (true, plan.round.is_some());
+                state.shard_count = get_shard_count(&plan);
             }
             if storage.get_abandonment(round).is_some()
                 && let Some(plan) = storage.read_archive_plan(round)?
             {
                 state.abandoned_documents = (&plan).into();
+                state.shard_count = get_shard_count(&plan);
             }
             summary.has_ending = storage.read_ending(round)?.is_some();
             return Ok(());
@@ -191,8 +218,9 @@ impl Inventory {
         let (plan, files) = (stored.plan, stored.files);
         (summary.has_documents, summary.has_ending) = (true, true);
         summary.has_manifest = plan.round.is_some();
-        summary.outcomes =
-            (plan.result.is_some()).then(|| OutcomeMerger::load(&*files, &plan).get_summary());
+        state.shard_count = get_shard_count(&plan);
+        let has_outcomes = plan.result.is_some() && (state.shard_count == 1 || state.is_slot);
+        summary.outcomes = has_outcomes.then(|| OutcomeMerger::load(&*files, &plan).get_summary());
         state.requires_outcomes =
             (plan.round).is_some_and(|round| round.manifest.format != Format::V1);
         let content = hash(

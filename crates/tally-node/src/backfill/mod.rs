@@ -18,10 +18,11 @@ mod reports;
 mod restore;
 mod selection;
 mod server;
+mod shards;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
@@ -30,7 +31,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use crossbeam_channel::{Sender, bounded, unbounded};
 use parking_lot::Mutex;
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, SigningKey, Timestamp};
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId, ShardIndex, SigningKey, Timestamp};
 use tally_replica::Message;
 
 use self::attempts::{Attempts, Part};
@@ -38,6 +39,8 @@ use self::awards::AwardStates;
 use self::client::Client;
 use self::inspection::RoundState;
 use self::protocol::{ArchiveState, MAX_REQUEST_SIZE};
+use self::shards::ShardReader;
+pub(crate) use self::shards::{ShardState, ShardUpdate};
 use crate::inbox::Inbox;
 use crate::storage::Storage;
 use crate::workers::{lower_priority, spawn_thread};
@@ -47,7 +50,7 @@ const NICENESS: i32 = 19;
 
 type SendMessage = Arc<dyn Fn(NodeSet, Message) + Send + Sync>;
 
-/// What this node has of each ended round.
+/// What one log of this node has of each ended round.
 pub(crate) struct Inventory {
     storage: Arc<Storage>,
     committee: Committee,
@@ -61,7 +64,8 @@ pub(crate) struct Inventory {
     /// The number of those changes.
     change_count: AtomicU64,
     awards: Mutex<AwardStates>,
-    /// Whether a quorum has reported the committees before the earliest one that this node knows.
+    /// Whether a quorum has reported the committees before the earliest one that this node knows. A shard
+    /// has them from its coordinator.
     has_chain_quorum_read: AtomicBool,
     /// The current round's close, until it has a result.
     pub pending_close: Mutex<Option<Timestamp>>,
@@ -71,6 +75,13 @@ pub(crate) struct Inventory {
     pub max_round_trip: Mutex<Duration>,
     /// Whether a quorum has failed to supply a missing part in this run. Queries then wait for the slowest peer.
     has_lost_part: AtomicBool,
+    /// The last replies of a coordinator's shards.
+    shard_states: Mutex<BTreeMap<ShardIndex, ShardState>>,
+    /// Whether a shard has gained or lost a round since the last pass.
+    has_shard_change: AtomicBool,
+    pub shard_reader: OnceLock<ShardReader>,
+    /// Locked while a [`ShardUpdate`] is applied.
+    update_lock: Mutex<()>,
 }
 
 impl Inventory {
@@ -107,14 +118,27 @@ impl Inventory {
             round_trip: Mutex::default(),
             max_round_trip: Mutex::default(),
             has_lost_part: AtomicBool::new(false),
+            shard_states: Mutex::default(),
+            has_shard_change: AtomicBool::new(false),
+            shard_reader: OnceLock::new(),
+            update_lock: Mutex::default(),
         }
     }
 
-    /// The ended rounds of all known committees, latest first.
+    fn is_coordinator(&self) -> bool {
+        self.identity.is_some()
+    }
+
+    /// The ended rounds of all known committees, latest first. A slot has only those that have used it.
     fn list_rounds(&self) -> impl Iterator<Item = RoundId> + use<> {
-        (self.storage.get_chain().get_earliest_round().0..self.storage.get_current_round().0)
-            .rev()
-            .map(RoundId)
+        let ended =
+            self.storage.get_chain().get_earliest_round().0..self.storage.get_current_round().0;
+        let used =
+            (!self.is_coordinator()).then(|| self.storage.list_slot_rounds().unwrap_or_default());
+        (ended.rev().map(RoundId)).filter(move |round| {
+            used.as_ref()
+                .is_none_or(|used| used.binary_search(round).is_ok())
+        })
     }
 
     fn get_round_state(&self, round: RoundId) -> Option<RoundState> {
@@ -145,16 +169,24 @@ impl Inventory {
 
     /// Returns the rounds of which this node should have the archive, receipts or documents, and does not.
     pub fn list_missing(&self) -> Vec<RoundId> {
+        let mut rounds = BTreeSet::new();
+        for state in self.shard_states.lock().values() {
+            rounds.extend(&state.missing_rounds);
+        }
         let states = self.states.lock();
         let missing =
             (states.iter()).filter(|(_, state)| state.list_missing_parts().next().is_some());
-        missing.map(|(round, _)| *round).collect()
+        rounds.extend(missing.map(|(round, _)| *round));
+        Vec::from_iter(rounds)
     }
 
     /// Names something that is not inspected yet, or that a peer may still supply.
     pub fn find_pending(&self) -> Option<String> {
         if !self.has_chain_quorum_read.load(Ordering::Relaxed) {
-            return Some("the earlier committees".to_owned());
+            return Some(match self.is_coordinator() {
+                true => "the earlier committees".to_owned(),
+                false => "the list of ended rounds from its coordinator".to_owned(),
+            });
         }
         let find_part = |round| match self.get_round_state(round) {
             None => Some(Part::Archive),

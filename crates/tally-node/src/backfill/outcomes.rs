@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tally_protocol::{Certificate, NodeId, NodeSet, RoundId};
+use tally_protocol::{Certificate, Committee, NodeId, NodeSet, RoundId, SigningKey};
 use tally_replica::{CacheWrite, OutcomeMerger};
 
 use super::attempts::Part;
@@ -13,6 +13,7 @@ use super::client::{Client, STATE_TIMEOUT, TRANSFER_TIMEOUT};
 use super::inspection::RoundState;
 use super::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
 use super::reports::Reports;
+use super::server::sign_roots;
 use crate::storage::EndedRound;
 
 /// Outcomes are about a hundredth of an archive, so near a close they are only slowed, to 1 MB/s.
@@ -23,6 +24,8 @@ struct Repair<'a> {
     client: &'a Client,
     round: RoundId,
     stored: &'a EndedRound,
+    /// The committee that certifies the outcomes, and this node's key.
+    signer: (Committee, Option<SigningKey>),
     merger: OutcomeMerger<'a>,
     has_written: bool,
 }
@@ -52,6 +55,7 @@ impl Client {
                 client: self,
                 round,
                 stored,
+                signer: self.inventory.load_signer(round, &stored.plan)?,
                 merger: OutcomeMerger::load(&*stored.files, &stored.plan),
                 has_written: false,
             };
@@ -171,7 +175,6 @@ impl Repair<'_> {
     /// a reply was missing or invalid.
     fn fetch_blocks(&mut self, peer: NodeId, mut index: u32) -> Result<Option<u32>> {
         let (client, round, mut height) = (self.client, self.round, 0);
-        let chain = client.inventory.storage.get_chain();
         while let Ok(Reply::Outcomes(blocks)) = client.ask_peer(peer, round, Query::Outcomes(index))
         {
             if blocks.is_empty() {
@@ -184,7 +187,7 @@ impl Repair<'_> {
                 let previous_height =
                     std::mem::replace(&mut height, block.certificate.statement.height);
                 let is_new = !self.merger.is_certified(height);
-                if height <= previous_height || is_new && !block.is_valid(&chain, round) {
+                if height <= previous_height || is_new && !block.is_valid(&self.signer.0, round) {
                     tracing::warn!(%round, %peer, height, "a peer sent invalid outcomes");
                     return Ok(None);
                 } else if is_new {
@@ -199,13 +202,11 @@ impl Repair<'_> {
 
     /// Certifies again the blocks whose certificate no peer has supplied.
     fn collect_signatures(&mut self, mut signers: NodeSet) -> Result<()> {
-        let inventory = &self.client.inventory;
-        let chain = inventory.storage.get_chain();
         for roots in (self.merger.list_uncertified_roots()).chunks(MAX_REQUESTED_SIGNATURES) {
             let query = Query::OutcomeSignatures(roots.iter().map(|root| root.height).collect());
             let replies = (self.client).ask_peers(signers, self.round, query, TRANSFER_TIMEOUT);
             signers = replies.iter().map(|(peer, _)| *peer).collect();
-            let own = inventory.sign_roots(self.round, roots.iter().map(Some));
+            let own = sign_roots(&self.signer, roots.iter().map(Some));
             let replies = Vec::from_iter(replies.into_iter().map(|(_, reply)| reply).chain(own));
             for (index, root) in roots.iter().enumerate() {
                 let signatures = replies.iter().filter_map(|reply| match reply {
@@ -214,7 +215,9 @@ impl Repair<'_> {
                     }
                     _ => None,
                 });
-                if let Some(certificate) = Certificate::assemble(&chain, root.clone(), signatures) {
+                if let Some(certificate) =
+                    Certificate::assemble(&self.signer.0, root.clone(), signatures)
+                {
                     let write = self.merger.add_certificate(&certificate);
                     self.store_writes(write)?;
                 }

@@ -1,11 +1,13 @@
 //! Computes an ended round's outcomes again, with a replica that has the stored log and no peers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tally_protocol::RoundId;
+use tally_protocol::{RoundId, SigningKey, VerifiedRound};
 use tally_replica::{
-    Action, Backend, CacheWrite, Config, Event, Job, JobOutput, Limits, Now, Policy, Replica,
+    Action, Backend, CacheWrite, Config, Driver, Event, Job, JobOutput, Limits, Now, Policy,
+    Replica, ShardReplica,
 };
 
 use super::client::Client;
@@ -32,25 +34,16 @@ fn run_jobs(jobs: Vec<Job>, stored: &EndedRound) -> Vec<JobOutput> {
 
 impl Client {
     /// Returns `None` if this node took no part in the round.
-    fn create_replica(&self, stored: &EndedRound, now: Now) -> Result<Option<Replica>> {
-        let (inventory, round) = (&self.inventory, stored.checkpoint.statement.round);
-        let committee = inventory
-            .storage
-            .get_chain()
-            .get_round_committee(round)
-            .without_chain();
-        let mut state = inventory.storage.read_log_state(stored)?;
-        let Some(identity) = (inventory.identity.clone()).filter(|key| {
-            !state.commits.is_empty() && committee.find_node(&key.public_key()).is_some()
-        }) else {
+    fn create_replica(&self, stored: &EndedRound, now: Now) -> Result<Option<Driver>> {
+        let (storage, round) = (&self.inventory.storage, stored.checkpoint.statement.round);
+        let (signers, key) = self.inventory.load_signer(round, &stored.plan)?;
+        let (chain, mut state) = (storage.get_chain(), storage.read_log_state(stored)?);
+        let is_signer = |key: &SigningKey| signers.find_node(&key.public_key()).is_some();
+        let Some(identity) = key.filter(|key| is_signer(key) && !state.commits.is_empty()) else {
             return Ok(None);
         };
-        // The replica takes only its round from this, since it sends nothing.
-        let mut previous = stored.checkpoint.clone();
-        previous.statement.round = RoundId(round.0 - 1);
-        state.checkpoints = vec![previous];
         let config = Config {
-            committee,
+            committee: chain.get_round_committee(round).without_chain(),
             identity,
             policy: Policy::default(),
             limits: Limits {
@@ -60,7 +53,18 @@ impl Client {
             worker_count: self.audit_thread_count,
             backend: Backend::detect(),
         };
-        Ok(Some(Replica::new(config, state, Box::new(SYSTEM_RNG), now)))
+        let rng = Box::new(SYSTEM_RNG);
+        if let Some((shard, certified)) = storage.shard().zip(stored.plan.round.clone()) {
+            let verified = Arc::new(VerifiedRound::new(&config.committee, certified)?);
+            return Ok(Some(
+                ShardReplica::new(config, verified, shard, state, rng, now).into(),
+            ));
+        }
+        // The replica takes only its round from this, since it sends nothing.
+        let mut previous = stored.checkpoint.clone();
+        previous.statement.round = RoundId(round.0 - 1);
+        state.checkpoints = vec![previous];
+        Ok(Some(Replica::new(config, state, rng, now).into()))
     }
 
     /// Executes as much of the log of `stored` as this node has, at most once per run, and passes the

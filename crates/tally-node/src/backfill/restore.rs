@@ -15,10 +15,11 @@ use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
 
 use super::attempts::Part;
 use super::client::Client;
-use super::inspection::RoundState;
+use super::inspection::{RoundState, get_shard_count};
 use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
 use super::reports::Reports;
-use crate::storage::{BatchIndex, Restoration};
+use super::shards::Availability;
+use crate::storage::Restoration;
 
 /// The size of a plan up to its result, and so until its number of bids is known.
 const MAX_PLAN_SIZE: usize = 256 << 20;
@@ -49,6 +50,12 @@ pub(super) fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<
 impl Client {
     /// Restores the archive of `round`, unless it has expired and a weak quorum has exported it.
     pub fn backfill_archive(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+        // The audit of a coordinator's part needs those of its shards.
+        let availability =
+            (self.inventory).get_shard_availability(round, state.count_required_shards());
+        if availability == Availability::Pending {
+            return;
+        }
         let mut sources_by_content = BTreeMap::<_, NodeSet>::new();
         for (peer, report) in &reports.by_peer {
             if let ArchiveState::Complete { content, .. } = report.archive {
@@ -74,7 +81,9 @@ impl Client {
             }
         };
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
-        let offers = (reports, sources, NodeSet::default());
+        groups.retain(|_| availability == Availability::Complete);
+        let holders = groups.iter().flat_map(|group| group.iter()).collect();
+        let offers = (reports, holders, NodeSet::default());
         self.attempt_part(round, Part::Archive, offers, || {
             if has_expired && state.archive == ArchiveState::Missing {
                 return self.inventory.storage.mark_expired(round).map(|()| true);
@@ -112,12 +121,40 @@ impl Client {
         end_time: Timestamp,
     ) -> Result<()> {
         let (plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan)?;
-        ensure!(!plan.records.is_empty(), "the plan has no records");
+        let (inventory, storage) = (&self.inventory, &self.inventory.storage);
+        if let Some(shard) = storage.shard() {
+            plan.verify_shard(&storage.get_chain(), shard, &checkpoint.statement)?;
+        } else {
+            let is_control_plan = !plan.records.is_empty() && plan.shard.is_none();
+            ensure!(is_control_plan, "the plan has no records, or is a shard's");
+            let shard_count = get_shard_count(&plan);
+            ensure!(
+                shard_count == 1 || plan.bids.is_empty() && plan.claim_batches.is_empty(),
+                "the plan has submissions, although its round has {shard_count} shards"
+            );
+            if shard_count > 1
+                && plan.result.is_some()
+                && inventory.get_shard_availability(round, shard_count) != Availability::Complete
+            {
+                // The manifest makes the shards restore their parts, and a later pass audits the whole.
+                return self.store_documents((plan, checkpoint), true, end_time);
+            }
+        }
         let sources = [vec![peer], self.rank_peers(sources.difference(peer.into()))].concat();
         let mut restoration = self.inventory.storage.start_restoration(round)?;
         let byte_count = self.fetch_batches(round, &sources, &plan, &mut restoration)?;
+        if let Some(shard) = storage.shard() {
+            restoration.finish(&plan, checkpoint, end_time)?;
+            tracing::info!(%round, %shard, %peer, byte_count, "restored a shard's part of an archive");
+            return Ok(());
+        }
         tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
-        self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
+        let (plan, batches) = (Arc::new(plan), restoration.batches.clone());
+        let (whole_plan, batches) = match inventory.shard_reader.get() {
+            Some(attach_shards) => attach_shards(plan.clone(), batches)?,
+            None => (plan.clone(), batches as _),
+        };
+        self.audit_archive(&whole_plan, &checkpoint, &*batches)?;
         restoration.finish(&plan, checkpoint, end_time)?;
         tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
         Ok(())
@@ -225,7 +262,7 @@ impl Client {
         &self,
         plan: &ArchivePlan,
         checkpoint: &Certificate<Checkpoint>,
-        batches: &BatchIndex,
+        batches: &dyn BatchSource,
     ) -> Result<()> {
         let chain = self.inventory.storage.get_chain();
         let (reader, mut writer) = io::pipe()?;

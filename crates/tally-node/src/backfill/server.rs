@@ -8,7 +8,8 @@ use std::time::Duration;
 use crossbeam_channel::Receiver;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    CarrierIndex, ExchangeSigned, NodeId, Notice, OutcomeRoot, PublishedEnding, RoundId, Statement,
+    CarrierIndex, Committee, ExchangeSigned, NodeId, Notice, OutcomeRoot, PublishedEnding, RoundId,
+    SigningKey, Statement,
 };
 use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
 
@@ -32,18 +33,15 @@ struct OpenRound {
     outcomes: OnceCell<(StoredOutcomes, Vec<u32>)>,
 }
 
-impl Inventory {
-    /// Signs `roots`, which this node has executed or has seen certified, if it was in the committee of `round`.
-    pub(super) fn sign_roots<'a>(
-        &self,
-        round: RoundId,
-        roots: impl Iterator<Item = Option<&'a OutcomeRoot>>,
-    ) -> Option<Reply> {
-        let (chain, key) = (self.storage.get_chain(), self.identity.as_ref()?);
-        let signer = (chain.get_round_committee(round)).find_node(&key.public_key())?;
-        let signatures = roots.map(|root| Some(key.sign(&root?.get_digest(&chain))));
-        Some(Reply::OutcomeSignatures(signer, signatures.collect()))
-    }
+/// Signs `roots`, which this node has executed or has seen certified, if its `key` is in `committee`.
+pub(super) fn sign_roots<'a>(
+    (committee, key): &(Committee, Option<SigningKey>),
+    roots: impl Iterator<Item = Option<&'a OutcomeRoot>>,
+) -> Option<Reply> {
+    let key = key.as_ref()?;
+    let signer = committee.find_node(&key.public_key())?;
+    let signatures = roots.map(|root| Some(key.sign(&root?.get_digest(committee))));
+    Some(Reply::OutcomeSignatures(signer, signatures.collect()))
 }
 
 pub(super) fn run(
@@ -233,8 +231,8 @@ impl Server {
             Query::OutcomeSignatures(heights) => {
                 let (outcomes, _) = outcomes.get_or_init(load_outcomes);
                 let heights = heights.iter().take(MAX_REQUESTED_SIGNATURES);
-                inventory.sign_roots(
-                    request.round,
+                sign_roots(
+                    &inventory.load_signer(request.round, &stored.plan).ok()?,
                     heights.map(|height| outcomes.find_root(*height)),
                 )?
             }

@@ -69,6 +69,9 @@ impl Storage {
 
     /// Selects the ending from the records of the archive, unless one of them is missing.
     pub(super) fn derive_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
+        if self.shard.is_some() {
+            return Ok(None);
+        }
         Ok(self.open_ended_round(round)?.and_then(|stored| {
             let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
             let batches = batches.collect::<Option<Vec<_>>>()?;

@@ -106,8 +106,8 @@ impl Storage {
             return Ok(None);
         };
         let batches = Arc::new(self.load_batches(round)?);
-        // A plan without records has only the round's documents.
-        if plan.records.is_empty() || !plan.list_batches().iter().all(|id| batches.contains(id)) {
+        let has_only_documents = plan.records.is_empty() && self.shard.is_none();
+        if has_only_documents || !plan.list_batches().iter().all(|id| batches.contains(id)) {
             return Ok(None);
         }
         let files = Arc::new(self.open_files(round, batches)?);

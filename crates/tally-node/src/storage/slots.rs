@@ -8,7 +8,7 @@ use tally_protocol::{Committee, PublicKey, RoundId, ShardIndex, SigningKey};
 use zeroize::Zeroizing;
 
 use super::Storage;
-use super::files::Series;
+use super::files::{Series, check_existence, create_directory};
 use super::owner::{Owner, lock_directory};
 use super::record::RecordCodec;
 
@@ -86,6 +86,22 @@ impl Storage {
     /// The change is durable once [`Self::open_round`] has returned.
     pub fn skip_to_round(&self, round: RoundId) {
         self.min_current_round.fetch_max(round.0, Ordering::Relaxed);
+    }
+
+    /// Returns the rounds that have used this slot, in ascending order.
+    pub fn list_slot_rounds(&self) -> Result<Vec<RoundId>> {
+        Ok(Vec::from_iter(
+            self.data_rounds.list_numbers()?.into_iter().map(RoundId),
+        ))
+    }
+
+    /// Durably adds the ended `round` to [`Self::list_slot_rounds`].
+    pub fn add_round(&self, round: RoundId) -> Result<()> {
+        let directory = self.data_rounds.get_path(round.0);
+        match check_existence(&directory)? {
+            true => Ok(()),
+            false => create_directory(&directory),
+        }
     }
 
     fn get_shard_key_path(&self, round: RoundId) -> PathBuf {

@@ -141,12 +141,13 @@ impl CiphertextRun {
         // It reaches from the first unit's ciphertext to the end of the last unit's.
         let size = (unit_count - 1) * layout.bid_size() + layout.ciphertext_size();
         let get_id = |location: &Location| &self.batches[location.batch_index as usize];
-        let mut bytes = Vec::with_capacity(self.locations.len() * size);
-        for location in &self.locations {
+        let ranges = Vec::from_iter(self.locations.iter().map(|location| {
             let start = location.offset as usize;
-            let bids = source.read_range(get_id(location), start..start + size);
-            bytes.extend(&*self.round.extract_ciphertexts(&bids.unwrap_or_default()));
-        }
+            (*get_id(location), start..start + size)
+        }));
+        let bids = source.read_ranges(&ranges).unwrap_or_default();
+        let ciphertexts = (bids.chunks_exact(size)).map(|bid| self.round.extract_ciphertexts(bid));
+        let bytes = Vec::from_iter(ciphertexts).concat();
         if compute_checksum(&self.round.hash_ciphertext_run(self.lane, &bytes)) != self.checksum {
             // Reading a damaged batch whole starts its repair.
             for location in &self.locations {

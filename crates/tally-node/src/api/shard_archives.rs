@@ -1,0 +1,219 @@
+//! Joins the shards' parts of a round's archive to the coordinator's.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::future::try_join_all;
+use tally_protocol::{CertifiedRound, ItemKind, RoundId, ShardIndex};
+use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
+use tokio::runtime::Handle;
+
+use super::Api;
+use super::archive::Batches;
+use super::shard_requests::ShardQuery;
+use super::sources::create_unavailable_error;
+use crate::http::HttpResult;
+use crate::inbox::Priority;
+use crate::network::run_blocking;
+use crate::shards::Slot;
+
+/// With [`Batch::MAX_ITEMS`] flags each, a page of this many batches has under 9 MB.
+const PAGE_LENGTH: usize = 8192;
+
+/// A shard's part of an archive.
+pub(super) struct ShardArchive {
+    plan: Arc<ArchivePlan>,
+    /// Whether `plan` has the claims.
+    is_final: bool,
+    pub batches: Batches,
+}
+
+/// Consecutive batches of a shard's plan.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PlanPage(Vec<AcceptedItems>);
+
+impl ShardArchive {
+    /// Returns the page that starts at index `start` of the bids, which the claims follow if `has_claims`.
+    pub fn get_page(&self, start: u32, has_claims: bool) -> Option<PlanPage> {
+        let claims = self.plan.claim_batches.iter().filter(|_| has_claims);
+        let batches = self.plan.bids.iter().chain(claims).skip(start as usize);
+        (self.is_final || !has_claims)
+            .then(|| PlanPage(batches.take(PAGE_LENGTH).cloned().collect()))
+    }
+}
+
+/// The batches of a shard on a further machine. Its reads block.
+struct RemoteBatches {
+    api: Weak<Api>,
+    runtime: Handle,
+    shard: ShardIndex,
+    round: RoundId,
+}
+
+impl RemoteBatches {
+    fn ask_shard<T: BorshDeserialize + Send + 'static>(&self, query: ShardQuery) -> Option<T> {
+        let (api, shard) = (self.api.upgrade()?, self.shard);
+        // A shutdown of the runtime cancels the task, and so ends the wait.
+        let task = (self.runtime).spawn(async move { api.ask_shard(shard, query).await });
+        let result = self.runtime.block_on(task).ok()?;
+        (result.inspect_err(|error| tracing::info!(error = error.0.message, "cannot read a batch")))
+            .ok()
+    }
+}
+
+impl BatchSource for RemoteBatches {
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        let bytes: Vec<u8> = self.ask_shard(ShardQuery::Batch(self.round, *id))?;
+        let batch = Batch::parse(bytes.into()).ok()?;
+        (batch.id() == *id).then(|| Arc::new(batch))
+    }
+
+    fn read_ranges(&self, ranges: &[(BatchId, Range<usize>)]) -> Option<Vec<u8>> {
+        self.ask_shard(ShardQuery::Ranges(self.round, ranges.to_vec()))
+    }
+}
+
+/// The batches of all logs of a round.
+struct MergedBatches {
+    /// The coordinator's, and then each shard's.
+    sources: Vec<Batches>,
+    /// The index in `sources` of each batch of submissions.
+    source_indices: HashMap<BatchId, usize>,
+}
+
+impl MergedBatches {
+    fn get_source_index(&self, id: &BatchId) -> usize {
+        self.source_indices.get(id).copied().unwrap_or(0)
+    }
+}
+
+impl BatchSource for MergedBatches {
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        self.sources[self.get_source_index(id)].read_batch(id)
+    }
+
+    /// Asks each source once.
+    fn read_ranges(&self, ranges: &[(BatchId, Range<usize>)]) -> Option<Vec<u8>> {
+        let mut requests = vec![Vec::new(); self.sources.len()];
+        for range in ranges {
+            requests[self.get_source_index(&range.0)].push(range.clone());
+        }
+        let read_source = |(source, ranges): (&Batches, Vec<_>)| match ranges.is_empty() {
+            true => Some(Vec::new()),
+            false => source.read_ranges(&ranges),
+        };
+        let replies = self.sources.iter().zip(requests).map(read_source);
+        let replies: Vec<_> = replies.collect::<Option<_>>()?;
+        let mut unread = Vec::from_iter(replies.iter().map(Vec::as_slice));
+        let parts = (ranges.iter())
+            .map(|(id, range)| unread[self.get_source_index(id)].split_off(..range.len()));
+        Some(parts.collect::<Option<Vec<_>>>()?.concat())
+    }
+}
+
+impl Api {
+    /// Returns the part of `slot`, once it has the result of `round`.
+    pub(super) async fn open_shard_archive(
+        &self,
+        slot: &Slot,
+        round: RoundId,
+    ) -> HttpResult<Arc<ShardArchive>> {
+        let unavailable = move || create_unavailable_error("archive", round);
+        if !slot.has_ended(round) {
+            let call = slot.inbox.call(Priority::High, move |current| {
+                let plan = (current.replica.get_archive_plan())
+                    .filter(|plan| plan.result.is_some() && current.batches.round == round)?;
+                let is_final = !plan.shard.as_ref()?.part_digests.is_empty();
+                let batches = current.batches.clone();
+                Some(Arc::new(ShardArchive {
+                    plan,
+                    is_final,
+                    batches,
+                }))
+            });
+            return call.await?.ok_or_else(unavailable);
+        }
+        let storage = slot.storage.clone();
+        let load = run_blocking(move || {
+            let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
+            Ok(ShardArchive {
+                // The roster and the result would take most of the memory.
+                plan: Arc::new(ArchivePlan {
+                    bids: stored.plan.bids,
+                    claim_batches: stored.plan.claim_batches,
+                    ..ArchivePlan::default()
+                }),
+                is_final: true,
+                batches: stored.files,
+            })
+        });
+        (self.get_slot_caches(slot).archives)
+            .get_or_load(round, load)
+            .await
+    }
+
+    /// Returns a plan with only the batches of `shard`, and where to read them.
+    async fn fetch_shard_plan(
+        self: &Arc<Self>,
+        (round, has_claims): (RoundId, bool),
+        shard: ShardIndex,
+    ) -> HttpResult<(Arc<ArchivePlan>, Batches)> {
+        let mut items = Vec::new();
+        loop {
+            let query = ShardQuery::Plan {
+                round,
+                start: items.len() as u32,
+                has_claims,
+            };
+            let PlanPage(page) = self.ask_shard(shard, query).await?;
+            let is_last = page.len() < PAGE_LENGTH;
+            items.extend(page);
+            if is_last {
+                break;
+            }
+        }
+        let mut plan = ArchivePlan::default();
+        (plan.bids, plan.claim_batches) =
+            (items.into_iter()).partition(|(id, _)| id.kind == Some(ItemKind::Bid));
+        let batches = match self.shards.get_slot(shard) {
+            Some(slot) => self.open_shard_archive(&slot, round).await?.batches.clone(),
+            None => Arc::new(RemoteBatches {
+                api: Arc::downgrade(self),
+                runtime: Handle::current(),
+                shard,
+                round,
+            }),
+        };
+        Ok((Arc::new(plan), batches))
+    }
+
+    /// Returns the plan and the batches of the whole archive, given those of the coordinator.
+    pub(super) async fn attach_shards(
+        self: &Arc<Self>,
+        plan: Arc<ArchivePlan>,
+        batches: Batches,
+    ) -> HttpResult<(Arc<ArchivePlan>, Batches)> {
+        let is_sharded = |round: &&CertifiedRound| round.manifest.shard_count.get() > 1;
+        let Some(round) = (plan.result.as_ref().and(plan.round.as_ref())).filter(is_sharded) else {
+            return Ok((plan, batches));
+        };
+        let scope = (round.keys.statement.round, plan.declarations.is_some());
+        let fetch_plan = |index| self.fetch_shard_plan(scope, ShardIndex(index));
+        let parts = try_join_all((0..round.manifest.shard_count.get()).map(fetch_plan)).await?;
+        Ok(run_blocking(move || {
+            let (plans, sources): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+            let source_indices = (plans.iter().zip(1..)).flat_map(|(plan, index)| {
+                let items = plan.bids.iter().chain(&plan.claim_batches);
+                items.map(move |(id, _)| (*id, index))
+            });
+            let merged: Batches = Arc::new(MergedBatches {
+                source_indices: source_indices.collect(),
+                sources: [vec![batches], sources].concat(),
+            });
+            (Arc::new(plan.with_shards(&plans)), merged)
+        })
+        .await)
+    }
+}

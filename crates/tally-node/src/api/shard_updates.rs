@@ -1,0 +1,102 @@
+//! Keeps a node's shards informed of its ended rounds, and collects what they store of those.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use futures_util::future::join_all;
+use tally_protocol::{Manifest, ShardIndex};
+use tokio::runtime::Handle;
+
+use super::Api;
+use super::shard_requests::ShardQuery;
+use crate::backfill::{ShardState, ShardUpdate};
+use crate::http::HttpResult;
+use crate::network::run_blocking;
+
+const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// It is below the timeout of a readiness probe.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Api {
+    /// Applies the coordinator's `update`, and starts the slot of `shard` if a round needs it.
+    pub(super) async fn apply_update(
+        self: &Arc<Self>,
+        shard: ShardIndex,
+        update: ShardUpdate,
+    ) -> HttpResult<ShardState> {
+        let api = self.clone();
+        run_blocking(move || {
+            if api.shards.get_slot(shard).is_none() && !update.is_empty() {
+                api.shards.slot_opener.get().inspect(|open| open(shard));
+            }
+            let state = match api.get_shard_slot(shard) {
+                Err(_) if update.is_empty() => ShardState::default(),
+                slot => slot?.inventory.apply_update(&update)?,
+            };
+            if api.role.identity().is_none() {
+                api.inventory.apply_update(&update)?;
+            }
+            Ok(state)
+        })
+        .await
+    }
+
+    async fn update_shard(self: &Arc<Self>, shard: ShardIndex) {
+        let inventory = self.inventory.clone();
+        let is_known =
+            self.shards.get_slot(shard).is_some() || self.shards.get_link(shard).is_some();
+        if !is_known && !inventory.has_rounds_with_shard(shard) {
+            return inventory.record_shard_state(shard, Ok(ShardState::default()));
+        }
+        let exchange = async {
+            let update = run_blocking(move || inventory.create_update(shard)).await?;
+            self.ask_shard(shard, ShardQuery::Update(update)).await
+        };
+        let state = match tokio::time::timeout(UPDATE_TIMEOUT, exchange).await {
+            Ok(result) => result.map_err(|error| error.0.message),
+            Err(_) => Err(format!(
+                "shard {shard} has not replied for {UPDATE_TIMEOUT:?}"
+            )),
+        };
+        self.inventory.record_shard_state(shard, state);
+    }
+
+    async fn update_shards(self: &Arc<Self>) {
+        let shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
+        join_all(shards.map(|shard| self.update_shard(shard))).await;
+    }
+
+    /// Names a part of an ended round that this node is still restoring. A further machine considers only
+    /// its own slots.
+    pub async fn find_pending_restoration(self: &Arc<Self>) -> Option<String> {
+        if self.role.identity().is_some() {
+            // The coordinator may have learned of a round since the last update.
+            let own = self.inventory.find_pending();
+            self.update_shards().await;
+            return self.inventory.find_pending_shard().or(own);
+        }
+        let slots = self.shards.list_slots();
+        (self.inventory.find_pending())
+            .or_else(|| slots.iter().find_map(|slot| slot.inventory.find_pending()))
+    }
+
+    /// Updates a coordinator's shards periodically, and lets its backfill read them for an audit.
+    pub async fn maintain_shards(self: Arc<Self>) {
+        if self.role.identity().is_none() {
+            return;
+        }
+        let (weak_api, runtime) = (Arc::downgrade(&self), Handle::current());
+        self.inventory.shard_reader.get_or_init(|| {
+            Box::new(move |plan, batches| {
+                let api = weak_api.upgrade().context("the node is stopping")?;
+                let task = runtime.spawn(async move { api.attach_shards(plan, batches).await });
+                (runtime.block_on(task)?).map_err(|error| anyhow!(error.0.message))
+            })
+        });
+        loop {
+            self.update_shards().await;
+            tokio::time::sleep(UPDATE_INTERVAL).await;
+        }
+    }
+}
