@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::extract::rejection::QueryRejection;
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
@@ -10,7 +11,8 @@ use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, ReadToken, RoundId,
+    Digest, ExcerptSource, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking,
+    ReadToken, ResultExcerpt, RoundId,
 };
 
 use super::access::{Confidential, Reader};
@@ -205,12 +207,72 @@ pub(super) async fn get_curve(
     ApiPath((round, lane)): ApiPath<(RoundId, LaneIndex)>,
 ) -> HttpResult<Vec<u8>> {
     let (result, tree) = &*api.get_result(round).await?;
-    let result = result.lanes.get(lane.0 as usize).cloned().ok_or_else(|| {
-        HttpError::new(
-            ErrorCode::NotFound,
-            format!("round {round} has no lane with index {lane}"),
-        )
-    })?;
+    let result = (result.lanes.get(lane.0 as usize).cloned())
+        .ok_or_else(|| create_lane_error(round, lane))?;
     let path = tree.get_path(lane.0);
     Ok(encode_versioned(&LaneCurve { lane, result, path }))
+}
+
+fn create_lane_error(round: RoundId, lane: LaneIndex) -> HttpError {
+    let message = format!("round {round} has no lane with index {lane}");
+    HttpError::new(ErrorCode::NotFound, message)
+}
+
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ExcerptParameters {
+    /// The indices of up to 256 lanes, separated by commas.
+    lanes: Option<String>,
+}
+
+fn parse_lanes(
+    query: Result<Query<ExcerptParameters>, QueryRejection>,
+) -> HttpResult<Vec<LaneIndex>> {
+    let lanes: Option<Vec<_>> = query.ok().and_then(|query| {
+        let texts = query
+            .lanes
+            .iter()
+            .flat_map(|list| list.split_terminator(','));
+        texts.map(|text| text.parse().ok().map(LaneIndex)).collect()
+    });
+    let lanes = lanes
+        .ok_or_else(|| HttpError::malformed("lanes must be whole numbers, separated by commas"))?;
+    let (count, limit) = (lanes.len(), ResultExcerpt::MAX_LANE_COUNT);
+    if count > limit {
+        let message = format!("lanes has {count} entries; the limit is {limit}");
+        return Err(HttpError::new(ErrorCode::TooLarge, message));
+    }
+    Ok(lanes)
+}
+
+/// Get the certified clearing prices of some lanes, with the proof that they belong to the result.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/result/excerpt",
+    params(("round" = u64, Path, description = "The round"), ExcerptParameters),
+    responses((status = 200, description = "A `ResultExcerpt`", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_excerpt(
+    State(api): State<Arc<Api>>,
+    ApiPath(round): ApiPath<RoundId>,
+    query: Result<Query<ExcerptParameters>, QueryRejection>,
+) -> HttpResult<Vec<u8>> {
+    let (lanes, loader) = (parse_lanes(query)?, api.clone());
+    let load = async move {
+        let result = loader.get_result(round).await?;
+        if loader.get_round(round).await?.0.manifest().format < Format::V5 {
+            let message =
+                format!("round {round} has a format version below 5, which has no excerpts");
+            return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+        Ok(run_blocking(move || ExcerptSource::new(result.0.get_overview())).await)
+    };
+    let source = api
+        .get_caches(round)
+        .excerpts
+        .get_or_load(round, load)
+        .await?;
+    let excerpt = source.create_excerpt(&lanes);
+    Ok(encode_versioned(
+        &excerpt.map_err(|lane| create_lane_error(round, lane))?,
+    ))
 }

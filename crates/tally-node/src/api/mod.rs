@@ -220,6 +220,10 @@ impl Api {
                 get(documents::get_overview),
             )
             .route(
+                "/v1/rounds/{round}/result/excerpt",
+                get(documents::get_excerpt),
+            )
+            .route(
                 "/v1/rounds/{round}/result/lanes/{lane}",
                 get(documents::get_curve),
             )

@@ -38,6 +38,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         super::participation::get_participation,
         documents::get_result,
         documents::get_overview,
+        documents::get_excerpt,
         documents::get_curve,
         documents::get_claims,
         documents::get_declarations,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{
-    Certificate, Checkpoint, PublishedEnding, PublishedResult, RoundId, VerifiedRound,
-    build_curve_tree,
+    Certificate, Checkpoint, ExcerptSource, PublishedEnding, PublishedResult, RoundId,
+    VerifiedRound, build_curve_tree,
 };
 use tally_replica::{ArchivePlan, Driver};
 
@@ -28,6 +28,7 @@ pub(super) type WithTree<T> = (Arc<T>, MerkleTree);
 pub(super) struct Caches {
     rounds: Cache<RoundId, WithTree<VerifiedRound>>,
     results: Cache<RoundId, WithTree<PublishedResult>>,
+    pub excerpts: Cache<RoundId, ExcerptSource>,
     pub documents: Cache<(RoundId, Document), Representations>,
     pub archives: Cache<RoundId, Archive>,
     /// Each takes 8 bytes a bid, but loading one reads every batch of the round.
@@ -41,6 +42,7 @@ impl Caches {
         Self {
             rounds: Cache::new(2, charges_loads),
             results: Cache::new(2, charges_loads),
+            excerpts: Cache::new(2, charges_loads),
             documents: Cache::new(8, charges_loads),
             archives: Cache::new(1, charges_loads),
             public_archives: Cache::new(4, charges_loads),

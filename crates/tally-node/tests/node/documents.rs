@@ -8,7 +8,9 @@ use reqwest::Response;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{LaneCurve, ResultOverview, RosterEntry, VerifiedRound};
+use tally_protocol::{
+    LaneCurve, LaneIndex, ResultExcerpt, ResultOverview, RosterEntry, VerifiedRound,
+};
 
 use crate::committee::{
     BIDDING_PERIOD, EXCHANGE, TestCommittee, create_http_client, create_key, wait_until,
@@ -108,6 +110,14 @@ async fn carrier_follows_a_round_without_its_roster_or_curves() {
         Ok(())
     );
     assert_eq!(overview.summaries.lanes[0].clearing_step, Some(4));
+    let excerpt: ResultExcerpt = download_value(&nodes, "result/excerpt?lanes=0").await;
+    let summaries = excerpt.verify(&terms, &[LaneIndex(0)]).unwrap();
+    assert_eq!(summaries[&LaneIndex(0)], overview.summaries.lanes[0]);
+    let too_many = "0,".repeat(ResultExcerpt::MAX_LANE_COUNT + 1);
+    for (lanes, status) in [("", 200), ("0,1", 404), ("0,x", 400), (&too_many, 413)] {
+        let path = format!("/v1/rounds/1/result/excerpt?lanes={lanes}");
+        assert_eq!(send_get(&nodes, &path, &[]).await.status(), status);
+    }
 
     assert_ranges_and_validators(&nodes, "/v1/rounds/1/archive").await;
     let path = sign_path(&nodes, 0, "archive/full", &create_key(EXCHANGE));
