@@ -107,7 +107,7 @@ impl Admin {
         Ok(DiskStatus {
             key_available_bytes: get_available_bytes(&self.key_directory)?,
             data_available_bytes: get_available_bytes(&self.data_directory)?,
-            stored_rounds: self.api.storage.list_ended_rounds()?,
+            stored_rounds: self.api.inventory.list_stored_rounds()?,
         })
     }
 }
@@ -124,14 +124,14 @@ async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static
         let message = format!("{live_count} nodes are live; the threshold is {threshold}");
         return Err(HttpError::new(ErrorCode::NotAvailable, message));
     }
-    let describe_restoration = || {
-        Some(format!(
-            "the node is restoring {}",
-            admin.api.inventory.find_pending()?
-        ))
-    };
-    match find_round_obstacle(&status).or_else(describe_restoration) {
-        Some(message) => Err(HttpError::new(ErrorCode::Recovering, message)),
+    if let Some(message) = find_round_obstacle(&status) {
+        return Err(HttpError::new(ErrorCode::Recovering, message));
+    }
+    match admin.api.find_pending_restoration().await {
+        Some(part) => {
+            let message = format!("the node is restoring {part}");
+            Err(HttpError::new(ErrorCode::Recovering, message))
+        }
         None => Ok("ready\n"),
     }
 }

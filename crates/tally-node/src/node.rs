@@ -97,6 +97,7 @@ fn start_api_tasks(
         .run(api_listener),
     );
     tokio::spawn(api.clone().watch_state());
+    tokio::spawn(api.clone().maintain_shards());
     Ok(())
 }
 
@@ -382,14 +383,16 @@ fn raise_descriptor_limit() -> usize {
 
 async fn enforce_retention(api: Arc<Api>, period: Duration) {
     loop {
-        let storage = api.storage.clone();
-        let result = run_blocking(move || storage.delete_expired_rounds(period, get_wall_time()));
-        match result.await {
-            Ok(false) => {}
-            Ok(true) => api.release_archives(),
-            Err(error) => {
-                tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds");
-                api.release_archives();
+        let slots = api.shards.list_slots().into_iter();
+        for storage in (slots.map(|slot| slot.storage.clone())).chain([api.storage.clone()]) {
+            let delete = move || storage.delete_expired_rounds(period, get_wall_time());
+            match run_blocking(delete).await {
+                Ok(false) => {}
+                Ok(true) => api.release_archives(),
+                Err(error) => {
+                    tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds");
+                    api.release_archives();
+                }
             }
         }
         tokio::time::sleep(RETENTION_INTERVAL).await;
