@@ -63,7 +63,6 @@ impl Api {
     }
 
     /// Answers a request that the coordinator has sent over its [`ShardLink`](crate::shards::ShardLink).
-    #[allow(dead_code, reason = "the host does not run further machines yet")]
     pub async fn handle_shard_request(self: &Arc<Self>, request: &[u8]) -> Vec<u8> {
         encode(&match borsh::from_slice(request) {
             Ok((shard, query)) => self.answer_shard_query(shard, query).await,

@@ -18,7 +18,6 @@ const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// It is below the timeout of a readiness probe.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[allow(dead_code, reason = "the host does not run shards yet")]
 impl Api {
     /// Applies the coordinator's `update`, and starts the slot of `shard` if a round needs it.
     pub(super) async fn apply_update(

@@ -73,7 +73,6 @@ pub(super) enum Availability {
     Unavailable,
 }
 
-#[allow(dead_code, reason = "the host does not run shards yet")]
 impl Inventory {
     /// Returns the ended rounds that have used `shard`, as far as this coordinator has their manifests.
     fn list_rounds_with_shard(&self, shard: ShardIndex) -> Vec<RoundId> {

@@ -11,3 +11,4 @@ mod limits;
 mod openapi;
 mod progress;
 mod rounds;
+mod shards;

@@ -34,7 +34,7 @@ pub async fn start_committee() -> (TestCommittee, Client) {
     (nodes, client)
 }
 
-async fn propose_motion(client: &Client, motion: Motion) {
+pub async fn propose_motion(client: &Client, motion: Motion) {
     let proposal = Proposal {
         round: RoundId(1),
         motion,
@@ -49,12 +49,8 @@ async fn propose_motion(client: &Client, motion: Motion) {
         .unwrap();
 }
 
-/// Opens round 1, and has each carrier bid on its one lane.
-pub async fn open_round_with_bids(
-    client: &Client,
-    close_after: Duration,
-    claim_period_ms: u64,
-) -> Arc<VerifiedRound> {
+/// Returns a manifest with one lane, the keys with the numbers `carriers`, and no times.
+pub fn create_manifest(carriers: std::ops::Range<u8>) -> Manifest {
     let lane = Lane {
         id: "L1".to_owned(),
         origin: "A".to_owned(),
@@ -68,17 +64,28 @@ pub async fn open_round_with_bids(
         id: format!("C{number}"),
         public_key: create_key(number).public_key(),
     };
-    let manifest = Manifest {
+    Manifest {
         title: "Test".to_owned(),
-        close_time: get_wall_time() + close_after,
         grace_ms: 1_000,
-        claim_period_ms,
         min_bids: 5,
         step_count: 16,
         steps_per_element: 2,
         lanes: vec![lane],
-        carriers: CARRIERS.map(create_carrier).collect(),
+        carriers: carriers.map(create_carrier).collect(),
         ..Manifest::default()
+    }
+}
+
+/// Opens round 1, and has each carrier bid on its one lane.
+pub async fn open_round_with_bids(
+    client: &Client,
+    close_after: Duration,
+    claim_period_ms: u64,
+) -> Arc<VerifiedRound> {
+    let manifest = Manifest {
+        close_time: get_wall_time() + close_after,
+        claim_period_ms,
+        ..create_manifest(CARRIERS)
     };
     propose_motion(client, Motion::Open(Arc::new(manifest))).await;
     let round = client.wait_for_round(RoundId(1), TIMEOUT).await.unwrap();
