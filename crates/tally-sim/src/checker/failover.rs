@@ -40,8 +40,11 @@ impl Checker<'_> {
                 time.map_or(0, |time| self.to_history_time(round, time))
             }),
         };
+        // A shard that gets the extension after the first close declines a bid that was still on its way then.
+        let has_gap = log != LogId::Control && extension_ms > Some(first_close_ms);
+        let last_early_ms = first_close_ms - i64::from(has_gap) * FAILOVER_TIMEOUT_MS;
         let start_ms = match extension_ms {
-            Some(time_ms) if send.sent_at_ms >= first_close_ms => time_ms.max(send.sent_at_ms),
+            Some(time_ms) if send.sent_at_ms >= last_early_ms => time_ms.max(send.sent_at_ms),
             _ => send.sent_at_ms,
         };
         let is_lost = record.model.is_closed
