@@ -6,10 +6,12 @@
 //! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares and ended rounds |
 //! | `GET /metrics` | OpenMetrics text |
 //! | `GET /status` | [`AdminStatus`] |
+//! | `GET /timings/{round}` | this process's own spans |
 //! | `GET /proposals/{digest}` | the binary [`SignedProposal`] |
 //! | `POST /commands` with a binary [`Signed<Command>`] | 200 once the command is applied |
 //!
-//! Nothing that can be read here is secret. A command must be signed with the node's identity, so
+//! Nothing that can be read here is a key or a price, but the traffic of each shard is not public.
+//! A command must be signed with the node's identity, so
 //! reaching the port gives no control over the node.
 
 use std::path::PathBuf;
@@ -24,6 +26,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tally_protocol::api::timings::Span;
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
@@ -34,8 +37,8 @@ use tally_replica::BatchSource;
 use crate::api::Api;
 use crate::http::{Connection, HttpError, HttpResult, refuse_unknown_route};
 use crate::inbox::Priority;
-use crate::machine_status::list_machines;
 pub use crate::machine_status::{MachineReport, MachineStatus, ShardStatus};
+use crate::machine_status::{find_shard_obstacle, list_machines};
 use crate::network::run_blocking;
 pub use crate::storage::DiskStatus;
 use crate::storage::{BatchIndex, get_available_bytes};
@@ -90,6 +93,7 @@ impl Admin {
             .route("/ready", get(check_readiness))
             .route("/metrics", get(get_metrics))
             .route("/status", get(get_status))
+            .route("/timings/{round}", get(get_timings))
             .route("/proposals/{digest}", get(get_proposal))
             .route("/commands", post(post_command))
             .fallback(refuse_unknown_route)
@@ -117,14 +121,18 @@ async fn check_health(State(admin): State<Arc<Admin>>) -> HttpResult<&'static st
 }
 
 async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static str> {
-    let status = admin.get_node_status().await?;
+    let mut status = admin.get_node_status().await?;
+    // A further machine does not need its coordinator's key shares.
+    status.has_key_share |= !admin.api.firm.is_coordinator();
     let live_count = status.peers.iter().filter(|peer| peer.is_live).count() + 1;
     let threshold = admin.api.committee.threshold();
     if live_count < threshold {
         let message = format!("{live_count} nodes are live; the threshold is {threshold}");
         return Err(HttpError::new(ErrorCode::NotAvailable, message));
     }
-    if let Some(message) = find_round_obstacle(&status) {
+    let api = admin.api.clone();
+    let shard_obstacle = run_blocking(move || find_shard_obstacle(&api)).await;
+    if let Some(message) = find_round_obstacle(&status).or(shard_obstacle) {
         return Err(HttpError::new(ErrorCode::Recovering, message));
     }
     match admin.api.find_pending_restoration().await {
@@ -165,11 +173,11 @@ async fn get_status(State(admin): State<Arc<Admin>>) -> HttpResult<Json<AdminSta
 }
 
 async fn get_metrics(State(admin): State<Arc<Admin>>) -> HttpResult<impl IntoResponse> {
-    let Json(AdminStatus { node, disk, .. }) = get_status(State(admin.clone())).await?;
+    let Json(status) = get_status(State(admin.clone())).await?;
     let text = admin
         .api
         .metrics
-        .encode(&node, admin.api.committee.threshold(), &disk);
+        .encode(&status, admin.api.committee.threshold());
     Ok((
         [(
             header::CONTENT_TYPE,
@@ -177,6 +185,19 @@ async fn get_metrics(State(admin): State<Arc<Admin>>) -> HttpResult<impl IntoRes
         )],
         text,
     ))
+}
+
+async fn get_timings(
+    State(admin): State<Arc<Admin>>,
+    Path(round): Path<u64>,
+) -> HttpResult<Json<Vec<Span>>> {
+    let spans = run_blocking(move || admin.api.timings.read_spans(RoundId(round))).await;
+    spans.map(Json).map_err(|error| {
+        HttpError::new(
+            ErrorCode::NotFound,
+            format!("cannot read the timings of round {round}: {error}"),
+        )
+    })
 }
 
 fn find_proposal(admin: &Admin, batches: &BatchIndex, digest: Digest) -> Option<SignedProposal> {

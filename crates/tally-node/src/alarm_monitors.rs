@@ -11,6 +11,7 @@ use crate::alarms::{ALARM_LIFETIME, Alarms};
 use crate::api::Api;
 use crate::clock::get_wall_time;
 use crate::http::ApiCertificate;
+use crate::machine_status::list_machines;
 use crate::network::run_blocking;
 use crate::setup::find_own_entry;
 
@@ -51,6 +52,39 @@ pub(crate) async fn monitor_key_generation(api: Arc<Api>, phase_timeout_ms: u64)
             });
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// Raises an alarm whenever a link within the firm or one of its shards has been down for a while.
+pub(crate) async fn monitor_machines(api: Arc<Api>) {
+    const MIN_DURATION: Duration = Duration::from_secs(10);
+    let (firm, mut start) = (&api.firm, Instant::now());
+    loop {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let machines = run_blocking({
+            let api = api.clone();
+            move || list_machines(&api)
+        });
+        let is_unlinked = !firm.is_coordinator() && firm.list_links().is_empty();
+        // A stalled disk has a field of its own in the status.
+        let faults = (machines.await.into_iter())
+            .filter(|machine| {
+                !machine
+                    .status
+                    .as_ref()
+                    .is_some_and(|status| status.is_disk_stalled)
+            })
+            .filter_map(|machine| machine.find_fault(api.committee.threshold()))
+            .chain(
+                is_unlinked.then(|| "this machine is not connected to its coordinator".to_owned()),
+            );
+        let detail = Vec::from_iter(faults).join("; ");
+        if detail.is_empty() {
+            start = Instant::now();
+        } else if start.elapsed() > MIN_DURATION {
+            let (kind, peer) = (AlarmKind::ShardUnavailable, None);
+            api.metrics.alarms.raise(Alarm { kind, peer, detail });
+        }
     }
 }
 

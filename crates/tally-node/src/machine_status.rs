@@ -64,6 +64,46 @@ pub struct MachineReport {
     pub status: Option<MachineStatus>,
 }
 
+impl MachineReport {
+    /// Returns "machine N", or its key if it has no number.
+    pub fn get_name(&self) -> String {
+        let number = self.number.map(|number| number.to_string());
+        format!(
+            "machine {}",
+            number.unwrap_or_else(|| self.public_key.to_string())
+        )
+    }
+
+    /// Returns the status of its replica of `shard`, if that runs.
+    pub fn find_shard(&self, shard: ShardIndex) -> Option<&ShardStatus> {
+        (self.status.as_ref()?.shards.iter()).find(|status| status.shard == shard)
+    }
+
+    /// Returns why the machine does not do its part. `threshold` is the committee's.
+    pub fn find_fault(&self, threshold: usize) -> Option<String> {
+        let name = self.get_name();
+        let Some(status) = &self.status else {
+            return Some(format!("{name} is not connected to its coordinator"));
+        };
+        if status.is_disk_stalled {
+            return Some(format!(
+                "a write or a read has waited over 5 s for a disk of {name}"
+            ));
+        }
+        self.assigned_shards.iter().find_map(|&shard| match self.find_shard(shard) {
+            None => Some(format!("shard {shard} does not run on {name}")),
+            Some(ShardStatus { live_count, .. }) => (*live_count < threshold).then(|| {
+                format!("shard {shard} on {name} hears {live_count} of the {threshold} replicas needed")
+            }),
+        })
+    }
+
+    /// Returns whether one of its replicas is catching up.
+    pub fn is_catching_up(&self) -> bool {
+        (self.status.iter().flat_map(|status| &status.shards)).any(|shard| shard.is_catching_up)
+    }
+}
+
 pub(crate) fn describe_process(api: &Api) -> MachineStatus {
     let logs = api.firm.list_logs();
     MachineStatus {
@@ -105,7 +145,7 @@ pub(crate) fn list_machines(api: &Api) -> Vec<MachineReport> {
         vec![firm.process_key]
     };
     let report = firm.get_control_report();
-    let round = report.round().filter(|round| round.shard_count().get() > 1);
+    let round = report.find_shard_round(ShardIndex(0), &[]);
     let describe_machine = |public_key| MachineReport {
         number: placed
             .iter()
@@ -121,4 +161,23 @@ pub(crate) fn list_machines(api: &Api) -> Vec<MachineReport> {
         },
     };
     keys.into_iter().map(describe_machine).collect()
+}
+
+/// Returns why this process cannot do its part for its shards.
+pub(crate) fn find_shard_obstacle(api: &Api) -> Option<String> {
+    let firm = &api.firm;
+    if !firm.is_coordinator() && firm.list_links().is_empty() {
+        return Some("this machine is not connected to its coordinator".to_owned());
+    }
+    let has_machines = !firm.is_coordinator() || !firm.config.machines.is_empty();
+    if has_machines && !firm.get_plan().is_confirmed {
+        return Some("a quorum has not reported its placements yet".to_owned());
+    }
+    let own = list_machines(api)
+        .into_iter()
+        .find(|machine| machine.public_key == firm.process_key)?;
+    (own.find_fault(api.committee.threshold())).or_else(|| {
+        own.is_catching_up()
+            .then(|| "a shard is catching up".to_owned())
+    })
 }

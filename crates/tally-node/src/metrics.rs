@@ -15,6 +15,7 @@ use tally_protocol::api::{AlarmKind, ApiError, ErrorCode, NodeStatus, PeerStatus
 use tally_protocol::{Answer, Answers, NodeId, Reason, ShardIndex};
 use tally_replica::Directory;
 
+use crate::admin::{AdminStatus, MachineReport, ShardStatus};
 use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
 use crate::storage::{DiskStatus, ReadTimer, WriteTimer};
@@ -257,10 +258,12 @@ impl Metrics {
     }
 
     /// Returns all metrics in the OpenMetrics text format.
-    pub fn encode(&self, status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> String {
+    pub fn encode(&self, status: &AdminStatus, threshold: usize) -> String {
+        let mut gauges = describe_status(&status.node, threshold, &status.disk);
+        register_machine_gauges(&mut gauges, status);
         let mut text = String::new();
         encode_registry(&mut text, &self.registry)
-            .and_then(|()| encode_registry(&mut text, &describe_status(status, threshold, disk)))
+            .and_then(|()| encode_registry(&mut text, &gauges))
             .and_then(|()| encode_eof(&mut text))
             .expect("writing to a string succeeds");
         text
@@ -470,6 +473,68 @@ fn register_peer_gauges(registry: &mut Registry, status: &NodeStatus) {
         "The peer's clock minus this node's",
         |peer| Some(peer.clock_offset_ms? as f64 / 1000.0),
     );
+}
+
+fn register_machine_gauges(registry: &mut Registry, status: &AdminStatus) {
+    let get_label = |machine: &MachineReport| {
+        let number = machine.number.map(|number| number.to_string());
+        (
+            "machine",
+            number.unwrap_or_else(|| machine.public_key.to_string()),
+        )
+    };
+    let mut add_family =
+        |name, help| register(registry, name, help, Family::<Labels, Gauge>::default());
+    let connected = add_family(
+        "machine_connected",
+        "Whether the machine is connected to its coordinator",
+    );
+    let placed = add_family(
+        "machine_placed",
+        "Whether the firm's placement has the machine",
+    );
+    let running = add_family(
+        "shard_running",
+        "Whether the shard's replica runs in the current round",
+    );
+    let mut add_shard_family =
+        |name, help, get_value: fn(&ShardStatus) -> i64| (add_family(name, help), get_value);
+    let shard_families = [
+        add_shard_family(
+            "shard_live_nodes",
+            "Replicas of the shard heard recently, and this one",
+            |shard| shard.live_count as i64,
+        ),
+        add_shard_family(
+            "shard_height",
+            "Committed blocks of the shard's log",
+            |shard| shard.height as i64,
+        ),
+        add_shard_family(
+            "shard_catching_up",
+            "Whether the shard's replica is catching up",
+            |shard| shard.is_catching_up.into(),
+        ),
+    ];
+    for machine in &status.machines {
+        let labels = vec![get_label(machine)];
+        let is_connected = (status.is_coordinator_connected).unwrap_or(machine.status.is_some());
+        connected.get_or_create(&labels).set(is_connected.into());
+        placed
+            .get_or_create(&labels)
+            .set(machine.number.is_some().into());
+        for &shard in &machine.assigned_shards {
+            let (labels, replica) = (
+                vec![get_label(machine), ("shard", shard.to_string())],
+                machine.find_shard(shard),
+            );
+            running.get_or_create(&labels).set(replica.is_some().into());
+            for (family, get_value) in &shard_families {
+                replica
+                    .inspect(|replica| _ = family.get_or_create(&labels).set(get_value(replica)));
+            }
+        }
+    }
 }
 
 #[cfg(test)]

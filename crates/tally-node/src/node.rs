@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 use crate::admin::Admin;
-use crate::alarm_monitors::{monitor_certificate, monitor_key_generation};
+use crate::alarm_monitors::{monitor_certificate, monitor_key_generation, monitor_machines};
 use crate::api::{Api, Role};
 use crate::authenticator::Authenticator;
 use crate::backfill::Inventory;
@@ -69,6 +69,7 @@ fn start_api_tasks(
             api.metrics.alarms.clone(),
         ));
     }
+    tokio::spawn(monitor_machines(api.clone()));
     let api_listener = bind_listener("api_listen", config.api_listen)?;
     if let Some(address) = config.admin_listen {
         let admin = Admin {

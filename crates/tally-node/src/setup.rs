@@ -1,18 +1,19 @@
 //! Reads and checks the files that a configuration names.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tally_protocol::api::Alarm;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
-    Committee, Member, NodeId, Placement, Placements, PublicKey, RoundId, SignedPlacement,
-    SigningKey,
+    Committee, Manifest, Member, NodeId, Placement, Placements, PublicKey, RoundId, ShardIndex,
+    SignedPlacement, SigningKey,
 };
 
 use crate::clock::get_wall_time;
 use crate::config::NodeConfig;
-use crate::firm::{load_placement, read_plan_file};
+use crate::firm::{Firm, load_placement, read_plan_file};
 use crate::http::ApiCertificate;
 use crate::storage::Storage;
 
@@ -74,9 +75,48 @@ impl NodeSetup {
         })
     }
 
-    /// Returns the firms' placements that this process has stored.
-    pub fn read_placements(&self) -> Result<Placements> {
-        Ok(read_plan_file(&self.config.key_directory, &self.committee)?.0)
+    /// Returns those of `shards` that the stored placement gives to this process, and the others.
+    pub fn partition_shards(
+        &self,
+        shards: impl IntoIterator<Item = ShardIndex>,
+    ) -> Result<(Vec<ShardIndex>, Vec<ShardIndex>)> {
+        let (placements, _) = read_plan_file(&self.config.key_directory, &self.committee)?;
+        let member = self
+            .committee
+            .get_member(self.node)
+            .context("this node is not a member")?;
+        let is_local = |shard: &ShardIndex| {
+            placements.get_machine(member, *shard).public_key == self.key.public_key()
+        };
+        Ok(shards.into_iter().partition(is_local))
+    }
+
+    /// Returns the addresses that this process dials under `placements`, in a round of any shard count.
+    pub fn list_peer_addresses(&self, placements: &Placements) -> BTreeSet<(NodeId, String)> {
+        let (membership, key) = ((self.committee.clone(), self.node), self.key.public_key());
+        let firm = Firm::new(self.config.clone(), membership, key, placements.clone());
+        let (plan, shards) = (firm.get_plan(), (0..Manifest::MAX_SHARDS).map(ShardIndex));
+        let own_shards = shards.filter(|shard| firm.get_shard_process(&plan, *shard) == key);
+        let mut addresses = BTreeSet::new();
+        for log in own_shards
+            .map(Some)
+            .chain(firm.is_coordinator().then_some(None))
+        {
+            let peers = self.committee.nodes().difference(self.node.into());
+            addresses.extend(
+                peers
+                    .iter()
+                    .map(|peer| (peer, firm.get_endpoint(&plan, peer, log).address)),
+            );
+        }
+        addresses
+    }
+
+    /// Returns the slots in this process's directories whose shards another machine runs.
+    pub fn list_unused_slots(&self) -> Result<Vec<ShardIndex>> {
+        let stored =
+            Storage::list_shard_slots(&self.config.key_directory, &self.config.data_directory)?;
+        Ok(self.partition_shards(stored)?.1)
     }
 
     /// Describes each succession key or key share that is exposed, or that the node could not erase.

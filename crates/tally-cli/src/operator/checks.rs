@@ -10,6 +10,7 @@ use tally_protocol::api::{Alarm, AlarmKind, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, Manifest, NodeId};
 
 use super::connectivity::Group;
+use super::machines::MachineReports;
 use crate::exit::ExitStatus;
 use crate::output::format_nodes;
 use crate::output::format_table;
@@ -103,10 +104,10 @@ impl Check {
 
 /// Returns one check for each distinct alarm in `statuses`.
 pub fn list_alarms<'a>(statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Vec<Check> {
-    let mut reporters = BTreeMap::<&Alarm, Vec<NodeId>>::new();
+    let mut reporters = BTreeMap::<&Alarm, BTreeSet<NodeId>>::new();
     for status in statuses {
         for alarm in &status.alarms {
-            reporters.entry(alarm).or_default().push(status.node);
+            reporters.entry(alarm).or_default().insert(status.node);
         }
     }
     let reporters = reporters.into_iter();
@@ -152,44 +153,84 @@ pub struct NodeReport {
     pub clock_offset_ms: Option<i64>,
 }
 
+impl NodeReport {
+    pub fn create_failed(committee: &Committee, node: NodeId, error: String) -> Self {
+        Self {
+            node,
+            name: (committee.get_member(node))
+                .map_or_else(String::new, |member| member.name.clone()),
+            status: None,
+            error: Some(error),
+            error_code: None,
+            clock_offset_ms: None,
+        }
+    }
+
+    pub async fn query(client: &Client, node: NodeId) -> Self {
+        // The first request opens the connection, which would distort the clock offset.
+        let result = async {
+            client.get_status(node).await?;
+            let start = get_wall_time();
+            let status = client.get_status(node).await?;
+            let offset = status
+                .time
+                .0
+                .wrapping_sub(start.0.midpoint(get_wall_time().0));
+            Ok::<_, ClientError>((status, offset.cast_signed()))
+        };
+        let create_failed = |error| Self::create_failed(client.committee(), node, error);
+        match result.await {
+            // Shards are counted by node, so a machine must not answer in another's name.
+            Ok((status, _)) if status.node != node => {
+                create_failed(format!("it answers as node {}", status.node))
+            }
+            Ok((status, offset_ms)) => Self {
+                status: Some(status),
+                error: None,
+                clock_offset_ms: Some(offset_ms),
+                ..create_failed(String::new())
+            },
+            Err(error) => Self {
+                error_code: error.code(),
+                ..create_failed(error.to_string())
+            },
+        }
+    }
+}
+
 /// The answers of all nodes. They are unsigned, so this is a diagnosis and no evidence.
 #[derive(Debug, Serialize)]
 pub struct NodeReports {
     pub nodes: Vec<NodeReport>,
+    #[serde(flatten)]
+    pub further: MachineReports,
 }
 
 impl NodeReports {
     pub async fn collect(committee: &Committee) -> anyhow::Result<Self> {
         let client = &Client::new(committee.clone())?;
-        let members = committee.nodes().iter().zip(&committee.file().members);
-        let reports = members.map(|(node, member)| async move {
-            // The first request opens the connection, which would distort the clock offset.
-            let result = async {
-                client.get_status(node).await?;
-                let start = get_wall_time();
-                let status = client.get_status(node).await?;
-                let offset = status
-                    .time
-                    .0
-                    .wrapping_sub(start.0.midpoint(get_wall_time().0));
-                Ok::<_, ClientError>((status, offset.cast_signed()))
-            };
-            let result = result.await;
-            let error = result.as_ref().err().map(ToString::to_string);
-            let error_code = result.as_ref().err().and_then(ClientError::code);
-            let (status, clock_offset_ms) = result.ok().unzip();
-            NodeReport {
-                node,
-                name: member.name.clone(),
-                status,
-                error,
-                error_code,
-                clock_offset_ms,
-            }
-        });
-        Ok(Self {
-            nodes: join_all(reports).await,
-        })
+        let queries = (committee.nodes().iter()).map(|node| NodeReport::query(client, node));
+        let mut reports = Self {
+            nodes: join_all(queries).await,
+            further: MachineReports::default(),
+        };
+        let answering = reports.statuses().map(|status| status.node);
+        reports.further =
+            MachineReports::collect(client, answering, reports.get_median_status()).await;
+        Ok(reports)
+    }
+
+    /// Returns the answers of the coordinators, and then of the further machines.
+    fn list_processes(&self) -> impl Iterator<Item = &NodeReport> {
+        let machines = self.further.machines.iter();
+        self.nodes
+            .iter()
+            .chain(machines.map(|machine| &machine.report))
+    }
+
+    fn list_process_statuses(&self) -> impl Iterator<Item = &NodeStatus> {
+        self.list_processes()
+            .filter_map(|report| report.status.as_ref())
     }
 
     pub fn statuses(&self) -> impl Iterator<Item = &NodeStatus> {
@@ -235,14 +276,14 @@ impl NodeReports {
 
     fn check_clocks(&self) -> Check {
         let median_offset = self.get_median_clock_offset().unwrap_or(0);
-        let skewed = self.nodes.iter().filter(|report| {
+        let skewed = self.list_processes().filter(|report| {
             report
                 .clock_offset_ms
                 .is_some_and(|offset| offset.abs_diff(median_offset) >= CLOCK_WARNING_MS)
         });
         Check::warn_about(
             "clocks",
-            skewed.map(|report| report.node),
+            BTreeSet::from_iter(skewed.map(|report| report.node)),
             &format!("{CLOCK_WARNING_MS} ms or more from the median"),
             &format!("all within {CLOCK_WARNING_MS} ms of the median"),
         )
@@ -250,7 +291,7 @@ impl NodeReports {
 
     fn check_versions(&self) -> Check {
         let versions: BTreeSet<_> = self
-            .statuses()
+            .list_process_statuses()
             .map(|status| status.version.as_str())
             .collect();
         let severity = if versions.len() == 1 {
@@ -301,11 +342,10 @@ impl NodeReports {
         let Some(median) = self.get_median_status() else {
             return vec![Check::judge_margin("ready nodes", 0, committee)];
         };
-        let ready = || {
-            self.statuses().filter(|status| {
-                !status.is_recovering && !status.is_disk_stalled && status.round >= median.round
-            })
+        let is_ready = |status: &NodeStatus| {
+            !status.is_recovering && !status.is_disk_stalled && status.round >= median.round
         };
+        let ready = || self.statuses().filter(|status| is_ready(status));
         let group = Group::find(ready());
         let mut checks = vec![Check::judge_margin(
             "ready nodes",
@@ -318,11 +358,14 @@ impl NodeReports {
             let holder_count = holders.count().min(group.connected_count);
             checks.push(Check::judge_margin("key shares", holder_count, committee));
         }
+        checks.extend(self.further.run_checks(committee, &self.nodes, is_ready));
 
-        let stalled = self.statuses().filter(|status| status.is_disk_stalled);
+        let stalled = self
+            .list_process_statuses()
+            .filter(|status| status.is_disk_stalled);
         checks.push(Check::warn_about(
             "disks",
-            stalled.map(|status| status.node),
+            BTreeSet::from_iter(stalled.map(|status| status.node)),
             "a write or a read has stalled on",
             "no write or read has stalled",
         ));
@@ -369,7 +412,7 @@ impl NodeReports {
         checks.push(self.check_versions());
         // Only the nodes that received both of two conflicting votes know of them.
         let faulty = BTreeSet::from_iter(
-            self.statuses()
+            self.list_process_statuses()
                 .flat_map(|status| status.faulty_nodes.clone()),
         );
         checks.push(Check::warn_about(
@@ -378,7 +421,7 @@ impl NodeReports {
             "reported in this round",
             "none in this round",
         ));
-        checks.extend(list_alarms(self.statuses()));
+        checks.extend(list_alarms(self.list_process_statuses()));
         checks
     }
 }

@@ -1,9 +1,11 @@
 //! `tally status`: the state of every node, and the committee's margin.
 
 use serde::Serialize;
+use tally_protocol::ShardIndex;
 use tally_protocol::api::{ErrorCode, NodeStatus};
 
 use super::checks::{Check, NodeReport, NodeReports, format_checks, get_exit_status};
+use super::format_shards;
 use crate::committee::update_file;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
@@ -11,7 +13,7 @@ use crate::network::block_on;
 use crate::output::{Output, escape_text, format_table};
 use crate::time::format_time;
 
-/// Show every node's round, version, clock and key shares, and the margin above the threshold
+/// Show every machine's round, version, clock and key shares, and the margin above the threshold
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally status --committee committee.toml
@@ -61,10 +63,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     } = &report;
     let other_count = count_other_nodes(node_reports);
     output.print_result(&report, || {
-        let header = [
-            "node", "name", "version", "round", "height", "peers", "shares", "clock", "state",
-        ];
-        let nodes = format_table(header, node_reports.nodes.iter().map(format_row));
+        let nodes = format_processes(node_reports);
         let round = node_reports
             .get_median_status()
             .map(|status| match other_count < committee.weak_quorum() {
@@ -113,12 +112,37 @@ fn format_round(status: &NodeStatus) -> String {
     text + "\n"
 }
 
-fn format_row(report: &NodeReport) -> [String; 9] {
+/// Lists each coordinator, followed by its firm's further machines.
+fn format_processes(reports: &NodeReports) -> String {
+    let header = [
+        "node", "name", "version", "round", "height", "peers", "shares", "clock", "state",
+    ];
+    let rows = reports.nodes.iter().flat_map(|coordinator| {
+        let (node, further) = (coordinator.node, &reports.further);
+        let machines = (further.machines.iter()).filter(move |machine| machine.report.node == node);
+        let rows = machines.map(|machine| {
+            let mut row = format_row(machine.get_label(), &machine.report, &machine.shards);
+            // Only a coordinator has key shares.
+            row[6] = "-".to_owned();
+            row
+        });
+        let shards = further.list_coordinator_shards(node);
+        [format_row(node.to_string(), coordinator, &shards)]
+            .into_iter()
+            .chain(rows)
+    });
+    format_table(header, rows)
+}
+
+fn format_row(label: String, report: &NodeReport, shards: &[ShardIndex]) -> [String; 9] {
     let get_cell =
         |format: fn(&NodeStatus) -> String| report.status.as_ref().map_or("-".to_owned(), format);
     [
-        report.node.to_string(),
-        report.name.clone(),
+        label,
+        match shards {
+            [] => report.name.clone(),
+            _ => format!("{}, {}", report.name, format_shards(shards)),
+        },
         get_cell(|status| status.version.clone()),
         get_cell(|status| status.round.to_string()),
         get_cell(|status| status.height.to_string()),

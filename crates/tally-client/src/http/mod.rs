@@ -8,6 +8,7 @@ mod download;
 mod driver;
 mod endpoint;
 mod participation;
+mod placements;
 mod pool;
 mod routing;
 mod selection;

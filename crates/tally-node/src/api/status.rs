@@ -77,12 +77,7 @@ impl Api {
         self.status.is_outdated.notify_one();
         drop(snapshots.changed().await);
         let latest = snapshots.borrow().clone();
-        latest.ok_or_else(|| {
-            ApiError::new(
-                ErrorCode::NotAvailable,
-                "the node is stopping, or has not reached its coordinator",
-            )
-        })
+        latest.ok_or_else(|| ApiError::new(ErrorCode::NotAvailable, "the node is stopping"))
     }
 
     /// Returns the metrics of each log of this process.
@@ -103,7 +98,10 @@ impl Api {
         };
         let mut status = match self.firm.is_coordinator() {
             true => call.await?,
-            false => call.await.or_else(|| self.firm.get_relayed_status())?,
+            false => call.await.unwrap_or_else(|| {
+                self.firm
+                    .get_relayed_status(self.storage.get_current_round())
+            }),
         };
         if self.firm.is_coordinator() {
             status.missing_archives = self.inventory.list_missing();

@@ -16,9 +16,16 @@ use super::representation::{accepts_gzip, compress, describe_encoding};
 use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::network::run_blocking;
+use crate::timings::{TimingStore, sum_machines};
 
-fn encode_timings(api: &Api, round: RoundId, is_gzip: bool) -> HttpResult<Bytes> {
-    let spans = (api.timings.read_spans(round)).map_err(|error| match error.kind() {
+/// `files` has the record of each further machine, unless it did not answer.
+fn encode_timings(
+    api: &Api,
+    round: RoundId,
+    files: &[Option<Vec<u8>>],
+    is_gzip: bool,
+) -> HttpResult<Bytes> {
+    let mut spans = (api.timings.read_spans(round)).map_err(|error| match error.kind() {
         ErrorKind::NotFound => {
             let message = format!("this node has no timings of round {round}");
             HttpError::new(ErrorCode::NotFound, message)
@@ -27,6 +34,10 @@ fn encode_timings(api: &Api, round: RoundId, is_gzip: bool) -> HttpResult<Bytes>
             .context("cannot read the timings")
             .into(),
     })?;
+    let records = files
+        .iter()
+        .map(|file| file.as_deref().map(TimingStore::parse_spans));
+    sum_machines(&mut spans, &Vec::from_iter(records));
     let machines = vec![MachineTimings { machine: 0, spans }];
     let json = serde_json::to_vec(&RoundTimings { machines }).expect("timings are JSON");
     Ok(if is_gzip {
@@ -48,12 +59,17 @@ pub(super) async fn get_timings(
     ApiPath(round): ApiPath<RoundId>,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
+    if !api.firm.is_coordinator() {
+        let message = "only the coordinator serves its firm's timings";
+        return Err(HttpError::new(ErrorCode::WrongShard, message));
+    }
     // Each response reads and compresses a file, so all clients together get one thread.
     let reader_guard = api.timings.reader_lock.clone().lock_owned().await;
+    let files = api.firm.fetch_timings(round).await;
     let is_gzip = accepts_gzip(&headers);
     let body = run_blocking(move || {
         let _reader_guard = reader_guard;
-        connection.run_charged(|| encode_timings(&api, round, is_gzip))
+        connection.run_charged(|| encode_timings(&api, round, &files, is_gzip))
     });
     let headers = [
         (header::CONTENT_TYPE, "application/json"),

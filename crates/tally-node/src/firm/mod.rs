@@ -13,14 +13,15 @@ mod assignment;
 mod link;
 mod planner;
 mod slots;
+mod status;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
-use tally_protocol::api::NodeStatus;
 use tally_protocol::{
     Committee, Member, NodeId, Placements, PublicKey, RoundId, ShardIndex, SigningKey,
 };
@@ -28,11 +29,11 @@ use tally_replica::{ControlReport, ShardReport};
 use tokio::sync::watch;
 
 pub(crate) use self::assignment::{load_placement, read_plan_file};
+use self::link::Caller;
 pub(crate) use self::link::start_links;
 pub(crate) use self::planner::Planner;
 pub(crate) use self::slots::Slots;
 use crate::admin::MachineStatus;
-use crate::clock::get_wall_time;
 use crate::config::NodeConfig;
 use crate::host::Log;
 use crate::inbox::{Inbox, Input, Priority};
@@ -71,6 +72,8 @@ pub(crate) struct Firm {
     shard_reports: watch::Sender<BTreeMap<ShardIndex, ShardReport>>,
     /// The slots that run in this process.
     logs: RwLock<BTreeMap<ShardIndex, Arc<Log>>>,
+    /// One for each further machine of the configuration.
+    callers: BTreeMap<PublicKey, Arc<Caller>>,
     /// The linked processes of this firm, with the latest status of each further machine.
     links: Mutex<BTreeMap<PublicKey, Option<MachineStatus>>>,
 }
@@ -88,6 +91,9 @@ impl Firm {
             ..Plan::default()
         };
         Arc::new(Self {
+            callers: (config.machines.iter())
+                .map(|machine| (machine.public_key, Arc::default()))
+                .collect(),
             config,
             committee,
             node,
@@ -123,31 +129,6 @@ impl Firm {
         self.encoded_placements.lock().clone()
     }
 
-    /// Returns the inbox of the log that knows the round's state: the control log's, or on a further
-    /// machine that of its first running replica.
-    pub fn find_status_inbox(&self) -> Option<Arc<Inbox>> {
-        if self.is_coordinator() {
-            return Some(self.inbox.clone());
-        }
-        let logs = self.logs.read();
-        let log = logs.values().find(|log| log.status.lock().is_some());
-        log.map(|log| log.inbox.clone())
-    }
-
-    /// Returns the status of a further machine without a running replica, which is its coordinator's.
-    pub fn get_relayed_status(&self) -> Option<NodeStatus> {
-        let mut status = self.control_report.borrow().status()?.clone();
-        (status.time, status.is_admitting) = (get_wall_time(), false);
-        if self.links.lock().is_empty() {
-            status.is_recovering = true;
-            status
-                .peers
-                .iter_mut()
-                .for_each(|peer| peer.is_live = false);
-        }
-        Some(status)
-    }
-
     pub fn get_control_report(&self) -> ControlReport {
         self.control_report.borrow().clone()
     }
@@ -168,6 +149,16 @@ impl Firm {
     /// Returns the linked processes of this firm, with the latest status of each further machine.
     pub fn list_links(&self) -> BTreeMap<PublicKey, Option<MachineStatus>> {
         self.links.lock().clone()
+    }
+
+    /// Returns each further machine's file of timings for `round`, unless it does not answer.
+    pub async fn fetch_timings(&self, round: RoundId) -> Vec<Option<Vec<u8>>> {
+        join_all(
+            self.callers
+                .values()
+                .map(|caller| caller.fetch_timings(round)),
+        )
+        .await
     }
 
     fn notify_slots(&self) {

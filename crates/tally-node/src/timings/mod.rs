@@ -7,6 +7,7 @@ mod log;
 mod sampler;
 mod span;
 mod store;
+mod sum;
 mod threads;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use crossbeam_channel::Sender;
 pub(crate) use self::log::Stall;
 use self::sampler::Sampler;
 pub(crate) use self::store::TimingStore;
+pub(crate) use self::sum::sum_machines;
 use crate::api::Api;
 use crate::host::Log;
 use crate::workers::spawn_thread;

@@ -178,7 +178,9 @@ impl Sampler {
         match query.recv_timeout(MIN_SAMPLE_INTERVAL) {
             Ok(status) => return Some(status),
             Err(RecvTimeoutError::Timeout) => self.query = Some(query),
-            Err(_) if self.control.is_none() => return self.api.firm.get_relayed_status(),
+            Err(_) if self.control.is_none() => {
+                return Some(self.api.firm.get_relayed_status(self.round));
+            }
             Err(_) => {}
         }
         None

@@ -35,13 +35,20 @@ impl TimingStore {
 
     /// Returns the intact spans of `round`.
     pub fn read_spans(&self, round: RoundId) -> io::Result<Vec<Span>> {
+        self.read_file(round).map(|bytes| Self::parse_spans(&bytes))
+    }
+
+    pub fn read_file(&self, round: RoundId) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         let file = File::open(self.get_path(round))?;
         (file.take(RoundTimings::MAX_MACHINE_SIZE as u64)).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    /// Returns the intact spans in the `bytes` of a file.
+    pub fn parse_spans(bytes: &[u8]) -> Vec<Span> {
         let lines = bytes.split(|byte| *byte == b'\n');
-        Ok(Vec::from_iter(
-            lines.filter_map(|line| serde_json::from_slice(line).ok()),
-        ))
+        Vec::from_iter(lines.filter_map(|line| serde_json::from_slice(line).ok()))
     }
 
     /// Adds `span` to the file of `round`. The last tenth of the size limit takes only markers, so that

@@ -53,9 +53,16 @@ pub fn check_capacity(setup: &NodeSetup, round: Option<&VerifiedRound>) -> anyho
         .unwrap_or(core_count)
         .clamp(1, core_count);
     let speed = Speed::measure(layout, setup.config.get_backend()?, thread_count)?;
-    let bid_count = round
-        .map(VerifiedRound::manifest)
-        .map(|manifest| manifest.carriers.len() * manifest.lanes.len().min(BIDS_PER_CARRIER));
+    let count_bids = |round: &VerifiedRound| {
+        let (manifest, shard_count) = (round.manifest(), usize::from(round.shard_count().get()));
+        let own_count = match shard_count {
+            1 => usize::from(setup.config.coordinator.is_none()),
+            _ => setup.partition_shards(round.list_shards())?.0.len(),
+        };
+        let bid_count = manifest.carriers.len() * manifest.lanes.len().min(BIDS_PER_CARRIER);
+        anyhow::Ok(bid_count * own_count / shard_count)
+    };
+    let bid_count = round.map(count_bids).transpose()?;
     Ok(speed.judge_round(cpu_count, bid_count))
 }
 

@@ -4,6 +4,7 @@ mod admin_client;
 mod capacity;
 mod export;
 mod logging;
+mod machine_checks;
 mod machine_key;
 mod preflight;
 mod proposals;

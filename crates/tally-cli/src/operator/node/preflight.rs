@@ -1,5 +1,6 @@
 //! `tally node check`: what an operator verifies before a start and before a close.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,10 +9,12 @@ use tally_client::Client;
 use tally_node::admin::AdminStatus;
 use tally_node::{NodeSetup, get_available_bytes};
 use tally_os::connect_to_host;
+use tally_protocol::Placements;
 use tally_protocol::api::Phase;
 
 use super::admin_client::AdminClient;
 use super::capacity::check_capacity;
+use super::machine_checks::{check_machines, check_slots};
 use crate::exit::ExitStatus;
 use crate::operator::checks::{
     Check, NodeReports, Severity, format_checks, get_exit_status, list_alarms,
@@ -46,12 +49,9 @@ pub async fn run(
 ) -> anyhow::Result<ExitStatus> {
     let (config, committee) = (&setup.config, &setup.committee);
     let get_status = async { AdminClient::new(setup)?.get_status().await };
-    let (status, node_reports, peer_ports) = tokio::join!(
-        get_status,
-        NodeReports::collect(committee),
-        check_peer_ports(setup)
-    );
+    let (status, node_reports) = tokio::join!(get_status, NodeReports::collect(committee));
     let node_reports = node_reports?;
+    let peer_ports = check_peer_ports(setup, &node_reports.further.placements).await;
     let round = match node_reports
         .get_median_status()
         .filter(|status| status.phase >= Phase::Bidding)
@@ -80,6 +80,7 @@ pub async fn run(
         peer_ports,
         check_capacity(setup, round.as_deref())?,
     ];
+    checks.extend(check_slots(setup)?);
     let certificate_alarm = setup.find_certificate_alarm();
     checks.extend(
         certificate_alarm.map(|alarm| Check::from_alarm("certificate file", &alarm, [setup.node])),
@@ -88,6 +89,7 @@ pub async fn run(
     match status {
         Ok(status) => {
             checks.extend(check_running_node(&status, setup));
+            checks.extend(check_machines(&status, setup, RECOMMENDED_DATA_BYTES));
             // The reports have this node's alarms, unless they keep its API from answering.
             if node_reports
                 .statuses()
@@ -134,25 +136,17 @@ fn get_space(directory: &Path) -> anyhow::Result<u64> {
     )
 }
 
-async fn check_peer_ports(setup: &NodeSetup) -> Check {
-    let members = setup
-        .committee
-        .nodes()
-        .iter()
-        .zip(&setup.committee.file().members);
+/// Connects to each process of another firm that this one has a link to, in a round of any shard count.
+async fn check_peer_ports(setup: &NodeSetup, placements: &Placements) -> Check {
     let attempts =
-        members
-            .filter(|(node, _)| *node != setup.node)
-            .map(|(node, member)| async move {
-                let address = setup
-                    .config
-                    .peer_addresses
-                    .get(&node.0)
-                    .unwrap_or(&member.peer_address);
-                let result = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_host(address)).await;
+        setup
+            .list_peer_addresses(placements)
+            .into_iter()
+            .map(|(node, address)| async move {
+                let result = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_host(&address)).await;
                 (!matches!(result, Ok(Ok(_)))).then_some(node)
             });
-    let unreachable = join_all(attempts).await.into_iter().flatten();
+    let unreachable = BTreeSet::from_iter(join_all(attempts).await.into_iter().flatten());
     Check::warn_about(
         "peer ports",
         unreachable,
@@ -164,7 +158,8 @@ async fn check_peer_ports(setup: &NodeSetup) -> Check {
 fn check_running_node(status: &AdminStatus, setup: &NodeSetup) -> Vec<Check> {
     let AdminStatus { node, disk, .. } = status;
     let live_count = node.peers.iter().filter(|peer| peer.is_live).count() + 1;
-    let needs_shares = (Phase::Bidding..=Phase::Decrypting).contains(&node.phase);
+    let needs_shares = setup.config.coordinator.is_none()
+        && (Phase::Bidding..=Phase::Decrypting).contains(&node.phase);
     let (severity, state) = match (node.is_recovering, needs_shares, node.has_key_share) {
         (true, _, _) => (Severity::Warning, "catching up"),
         (_, true, false) => (
@@ -172,6 +167,9 @@ fn check_running_node(status: &AdminStatus, setup: &NodeSetup) -> Vec<Check> {
             "without usable key shares, and waiting for repair",
         ),
         (_, true, true) => (Severity::Ok, "with usable key shares"),
+        (_, false, _) if setup.config.coordinator.is_some() => {
+            (Severity::Ok, "as a further machine")
+        }
         (_, false, _) => (Severity::Ok, "and needs no key shares in this phase"),
     };
     let unexported = disk

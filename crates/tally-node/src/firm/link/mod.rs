@@ -11,17 +11,20 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::BoxFuture;
+use tally_protocol::api::{Alarm, AlarmKind};
 use tally_protocol::{Manifest, PublicKey, ShardIndex};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use self::calls::{Caller, answer_calls};
+pub(super) use self::calls::Caller;
+use self::calls::answer_calls;
 use super::Firm;
+use crate::alarms::Alarms;
 use crate::api::Api;
 use crate::transport::{
-    Endpoint, Inbound, PeerListener, PeerThread, PeerTls, Stream, format_protocol_name,
-    move_to_runtime,
+    Endpoint, Inbound, PeerListener, PeerThread, PeerTls, SILENCE_TIMEOUT, Stream,
+    format_protocol_name, move_to_runtime,
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -70,16 +73,15 @@ pub(crate) fn start_links(api: &Arc<Api>, listener: &PeerListener, thread: &Peer
         }
         return;
     }
-    let mut callers = Vec::new();
-    for machine in &firm.config.machines {
-        let caller = Arc::new(Caller::default());
+    for (machine, caller) in &firm.callers {
         for channel in Channel::ALL {
             let (accepted, streams) = mpsc::channel(1);
             let link = Arc::new(MachineLink {
                 firm: firm.clone(),
-                machine: machine.public_key,
+                machine: *machine,
                 channel,
                 caller: caller.clone(),
+                alarms: api.metrics.alarms.clone(),
                 runtime: thread.runtime.clone(),
                 accepted,
             });
@@ -89,20 +91,19 @@ pub(crate) fn start_links(api: &Arc<Api>, listener: &PeerListener, thread: &Peer
             );
             tokio::spawn(link.run(streams));
         }
-        callers.push((machine.public_key, caller));
     }
-    tokio::spawn(route_calls(firm.clone(), callers));
+    tokio::spawn(route_calls(firm.clone()));
 }
 
 /// Keeps each remote shard's calls going to the machine that the plan gives it.
-async fn route_calls(firm: Arc<Firm>, callers: Vec<(PublicKey, Arc<Caller>)>) {
+async fn route_calls(firm: Arc<Firm>) {
     let mut plans = firm.plan.subscribe();
     loop {
         let plan = plans.borrow_and_update().clone();
         for shard in (0..Manifest::MAX_SHARDS).map(ShardIndex) {
             let process = firm.get_shard_process(&plan, shard);
-            let caller = callers.iter().find(|(machine, _)| *machine == process);
-            (firm.shards).set_link(shard, caller.map(|(_, caller)| caller.clone() as _));
+            let caller = firm.callers.get(&process);
+            (firm.shards).set_link(shard, caller.map(|caller| caller.clone() as _));
         }
         _ = plans.changed().await;
     }
@@ -114,6 +115,7 @@ struct MachineLink {
     machine: PublicKey,
     channel: Channel,
     caller: Arc<Caller>,
+    alarms: Alarms,
     runtime: Handle,
     accepted: mpsc::Sender<Stream>,
 }
@@ -139,11 +141,20 @@ impl MachineLink {
         while let Some(stream) = streams.recv().await {
             tracing::info!(%machine, channel, "a machine has connected");
             let refuse_others = async {
-                let mut count = 0_u64;
+                let mut first_refusal = None;
                 while streams.recv().await.is_some() {
-                    count += 1;
-                    if count.is_power_of_two() {
-                        tracing::warn!(%machine, channel, count, "refused a second connection with a machine's key");
+                    // A restarted machine is refused only until its old connection has timed out.
+                    if first_refusal.get_or_insert_with(Instant::now).elapsed()
+                        > 2 * SILENCE_TIMEOUT
+                    {
+                        self.alarms.raise(Alarm {
+                            kind: AlarmKind::DuplicateIdentity,
+                            peer: Some(self.firm.node),
+                            detail: format!(
+                                "two processes of node {} have the machine key {machine}",
+                                self.firm.node
+                            ),
+                        });
                     }
                 }
             };
@@ -197,7 +208,7 @@ impl Dialler {
                     tracing::warn!(
                         address,
                         error,
-                        "no connection to the coordinator, whose [[machines]] must list this machine's key"
+                        "no connection to the coordinator, which must list this machine's key, and have the same committee file and version"
                     );
                 }
             }

@@ -1,0 +1,79 @@
+//! Where a process gets the status that it serves.
+
+use std::sync::Arc;
+
+use tally_protocol::api::{NodeStatus, Phase};
+use tally_protocol::{Committee, NodeId, RoundId, Timestamp};
+
+use super::Firm;
+use crate::clock::get_wall_time;
+use crate::inbox::Inbox;
+
+impl Firm {
+    /// Returns the inbox of the log that knows the round's state: the control log's, or on a further
+    /// machine that of its first running replica.
+    pub fn find_status_inbox(&self) -> Option<Arc<Inbox>> {
+        if self.is_coordinator() {
+            return Some(self.inbox.clone());
+        }
+        let logs = self.logs.read();
+        let log = logs.values().find(|log| log.status.lock().is_some());
+        log.map(|log| log.inbox.clone())
+    }
+
+    /// Returns the status of a further machine without a running replica, which is its coordinator's.
+    pub fn get_relayed_status(&self, stored_round: RoundId) -> NodeStatus {
+        let relayed = self.control_report.borrow().status().cloned();
+        let mut status = relayed
+            .unwrap_or_else(|| create_initial_status(self.node, &self.committee, stored_round));
+        (status.time, status.is_admitting) = (get_wall_time(), false);
+        if self.links.lock().is_empty() {
+            status.is_recovering = true;
+            status
+                .peers
+                .iter_mut()
+                .for_each(|peer| peer.is_live = false);
+        }
+        status
+    }
+}
+
+/// Returns the status of a process of `node` that knows nothing of `round` yet, at time 0.
+fn create_initial_status(node: NodeId, committee: &Committee, round: RoundId) -> NodeStatus {
+    NodeStatus {
+        node,
+        committee: *committee.id(),
+        version: crate::VERSION.to_owned(),
+        time: Timestamp::default(),
+        is_recovering: true,
+        is_resuming: false,
+        is_admitting: false,
+        round,
+        phase: Phase::AwaitingManifest,
+        close_time: None,
+        withdrawn_lanes: Vec::new(),
+        hold: None,
+        claim_deadline: None,
+        certificate: None,
+        delay_reason: Some("this machine has not reached its coordinator".to_owned()),
+        height: 0,
+        leader: None,
+        accepted_bid_count: 0,
+        refused_count: 0,
+        accepted_claim_count: 0,
+        turned_away_carrier_count: 0,
+        verification_backlog: 0,
+        has_key_share: false,
+        confirmation_count: 0,
+        alarms: Vec::new(),
+        faulty_nodes: Vec::new(),
+        peers: Vec::new(),
+        proposals: Vec::new(),
+        ended_rounds: Vec::new(),
+        missing_archives: Vec::new(),
+        missing_awards: Vec::new(),
+        is_disk_stalled: false,
+        lacks_succession_key: false,
+        is_direct_connection: false,
+    }
+}
