@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tally_protocol::{Committee, NodeId, PublicKey, Submission};
+use tally_protocol::{Committee, NodeId, PublicKey, ShardIndex, Submission};
 use tally_replica::{Backend, Limits, Policy};
 
 /// The name of the identity file in the key directory.
@@ -283,6 +283,13 @@ impl NodeConfig {
     pub fn get_backend(&self) -> Result<Backend> {
         let name = self.arithmetic_backend.as_deref().unwrap_or("auto");
         name.parse().context("invalid arithmetic_backend")
+    }
+
+    /// Returns the number of the machine to which a coordinator's settings give `shard`.
+    pub fn get_machine_number(&self, shard: ShardIndex) -> usize {
+        let index = usize::from(shard.0);
+        let listed = self.shard_machines.get(index).copied();
+        listed.map_or(index % (self.machines.len() + 1) + 1, usize::from)
     }
 
     /// The path of the identity file.

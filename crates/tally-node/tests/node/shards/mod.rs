@@ -1,6 +1,7 @@
 //! The API, storage and backfill of rounds with several shards, on several machines.
 
 mod fixture;
+mod machines;
 
 use std::fs;
 use std::time::Duration;
