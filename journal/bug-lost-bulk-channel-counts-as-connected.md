@@ -16,8 +16,8 @@ Closing the control connection was rejected, since the peer's votes are still of
 With a stall from 6 s before the close, 6 of 60 commands lost their bids, against 10 to 13 before. With a path MTU black hole it was 3, against 7. That is one run each.
 Its test is `delay_is_certified_by_a_blocking_minority_of_current_measurements`.
 
-**Still open.** A simulated trace showed why some remain: the other nodes are then exactly a quorum, and have a true delay of 1 to 2 s. To a client that is an overload, in which [further questions](bug-censors-in-an-overload.md) do harm.
+**What remained.** A simulated trace showed why some remain: the other nodes are then exactly a quorum, and have a true delay of 1 to 2 s. To a client that is an overload, in which [further questions](bug-censors-in-an-overload.md) do harm.
 A node could call itself isolated once its requests for batches time out. So would every node whose link is full, and its clients would then ask 14 nodes each, so that was not built.
-The expected failure is `known_issue_undetected_bulk_stall_keeps_clients` in `tally-sim`.
+With [arrival certificates](arrival-certificates.md) those clients ask again after the deadline, and the 16 seeds of `undetected_bulk_stall_loses_no_bid` pass.
 
 **Test.** `peer_without_a_bulk_connection_is_reported_and_stays_a_voter` in `tally-node`.

@@ -312,6 +312,9 @@ define_json! {
         /// that one, it waits instead of answering `missing` at once.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub entry_node: Option<NodeId>,
+        /// The submission's arrival certificate, in base64. This node then also admits it after the deadline.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub arrival: Option<String>,
     }
 
     /// How far a submission without a verdict has come on one node.
@@ -334,7 +337,7 @@ define_json! {
         pub state: StorageState,
         /// The batch in which the node has stored it.
         pub batch: Option<Digest>,
-        /// Whether the node admits such items now.
+        /// Whether the node would admit the submission now.
         pub is_admitting: bool,
         /// Whether the node hears a quorum. Without one it may be cut off from the holders.
         pub has_quorum: bool,
@@ -380,6 +383,10 @@ define_json! {
         /// Present with `storage` while receipts are slow for everyone: the proof of that, in base64.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub delay: Option<String>,
+        /// With `storage`, from the entry node: the arrival certificates of this submission and of others
+        /// of its carrier, in base64.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        pub arrivals: Vec<String>,
     }
 }
 
@@ -504,6 +511,7 @@ impl From<&Answers> for AnswersResponse {
             refusal: answers.refusal.as_ref().map(encode_base64),
             storage: answers.storage,
             delay: answers.delay.as_ref().map(encode_base64),
+            arrivals: answers.arrivals.iter().map(encode_base64).collect(),
         }
     }
 }
@@ -532,6 +540,8 @@ impl TryFrom<AnswersResponse> for Answers {
             refusal: response.refusal.as_deref().map(decode_base64).transpose()?,
             storage: response.storage,
             delay: response.delay.as_deref().map(decode_base64).transpose()?,
+            arrivals: (response.arrivals.iter().map(|text| decode_base64(text)))
+                .collect::<Result<_, _>>()?,
         })
     }
 }

@@ -5,6 +5,7 @@
 
 pub mod api;
 pub mod archive;
+mod arrival;
 mod award;
 mod bid_check;
 mod certificate;
@@ -45,6 +46,7 @@ mod unit_steps;
 mod units;
 mod withdrawal;
 
+pub use arrival::{Arrival, ArrivalCertificate, ArrivalRoot};
 pub use award::{
     AwardError, Ballot, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned,
     LaneAward, LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,

@@ -239,4 +239,6 @@ pub struct Answers {
     pub storage: Option<crate::api::Storage>,
     /// Present with `storage` while receipts are slow for everyone.
     pub delay: Option<crate::DelayCertificate>,
+    /// With `storage`, from the entry node: the certificates of this submission and of others of its carrier.
+    pub arrivals: Vec<crate::ArrivalCertificate>,
 }

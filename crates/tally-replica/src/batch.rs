@@ -32,9 +32,12 @@ impl Statement for BatchOrigin {
     const DOMAIN: &'static str = "tally v4 batch origin";
 }
 
-fn hash_submissions(submissions: &[Submission]) -> Digest {
-    let ids: Vec<_> = submissions.iter().map(Submission::id).collect();
-    hash("tally v1 item batch", &ids)
+fn list_ids(submissions: &[Submission]) -> Vec<Digest> {
+    submissions.iter().map(Submission::id).collect()
+}
+
+fn hash_submissions(ids: &[Digest]) -> Digest {
+    hash("tally v1 item batch", ids)
 }
 
 /// What a batch holds and its hash. The log can tell bids from records without their content.
@@ -46,6 +49,17 @@ pub struct BatchId {
     pub kind: Option<ItemKind>,
     /// The hash of the content.
     pub digest: Digest,
+}
+
+impl BatchId {
+    /// Returns the id of the batch that has the submissions with these `ids`, and names `origin`.
+    pub(crate) fn from_submissions(kind: ItemKind, origin: Option<NodeId>, ids: &[Digest]) -> Self {
+        let digest = hash_submissions(ids);
+        Self {
+            kind: Some(kind),
+            digest: origin.map_or(digest, |node| hash("tally v4 item batch", &(node, digest))),
+        }
+    }
 }
 
 /// The parsed content of a batch.
@@ -119,7 +133,7 @@ impl Batch {
     fn get_origin_statement(&self, round: RoundId) -> BatchOrigin {
         BatchOrigin {
             round,
-            content_digest: hash_submissions(self.submissions()),
+            content_digest: hash_submissions(&list_ids(self.submissions())),
         }
     }
 
@@ -187,17 +201,18 @@ impl Batch {
         origin: Option<(NodeId, Signature)>,
         bytes: Bytes,
     ) -> Self {
-        let digest = match &content {
-            BatchContent::Record(_) => hash("tally v1 record batch", &bytes[..]),
-            BatchContent::Items(submissions) => {
-                let digest = hash_submissions(submissions);
-                origin.map_or(digest, |(node, _)| {
-                    hash("tally v4 item batch", &(node, digest))
-                })
+        let id = match (kind, &content) {
+            (Some(kind), BatchContent::Items(submissions)) => {
+                let origin = origin.map(|(node, _)| node);
+                BatchId::from_submissions(kind, origin, &list_ids(submissions))
             }
+            _ => BatchId {
+                kind,
+                digest: hash("tally v1 record batch", &bytes[..]),
+            },
         };
         Self {
-            id: BatchId { kind, digest },
+            id,
             content,
             origin,
             bytes,

@@ -22,6 +22,8 @@ pub(crate) struct CloseView {
     /// The kind of the open set, and the monotonic time of its expiry.
     pub kind: Option<ItemKind>,
     pub expiry: Duration,
+    /// The time after the expiry for which an arrival certificate counts.
+    pub readmission_period: Duration,
     pub now: Duration,
     /// Whether a held round has been drained, so that no batch is in time any more.
     pub is_cut_off: bool,
@@ -35,6 +37,13 @@ impl CloseView {
     /// Returns whether the set of `kind` is open, before or after its deadline.
     pub fn has_set(&self, kind: ItemKind) -> bool {
         self.kind == Some(kind)
+    }
+
+    /// Returns whether an arrival certificate makes a submission of `kind` timely.
+    pub fn is_readmitting(&self, kind: ItemKind) -> bool {
+        self.has_set(kind)
+            && !self.is_cut_off
+            && self.now < self.expiry.saturating_add(self.readmission_period)
     }
 
     pub fn admission_time_left(&self) -> Duration {

@@ -14,6 +14,7 @@
 //! of its own, and the host carries a [`ControlReport`] and a [`ShardReport`] between them. A [`Driver`] is either.
 
 mod archive_plan;
+mod arrival;
 mod ballot;
 mod batch;
 mod certified_outcomes;
@@ -60,6 +61,7 @@ pub use archive_plan::{
     AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, PlanError,
     ShardPlan, read_accepted_items,
 };
+pub use arrival::{AnnouncedBatch, Announcement, ArrivalMessage, ReadmittedBatch};
 pub use batch::{Batch, BatchContent, BatchId, BatchOrigin};
 pub use certified_outcomes::CertifiedOutcomes;
 pub use config::{Config, Limits, Policy, SearchLimits};

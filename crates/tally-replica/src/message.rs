@@ -254,6 +254,8 @@ pub enum Message {
     GetResult,
     /// The round's certified result.
     Result(Arc<PublishedResult>),
+    /// See [`ArrivalMessage`](crate::ArrivalMessage).
+    Arrival(crate::ArrivalMessage),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.

@@ -15,6 +15,8 @@ pub(crate) enum Timer {
     ScreeningTimeout,
     /// The ids of omitted duplicates are stored.
     OmissionWrite,
+    /// Published submissions are announced, or the certificates of readmitted ones are repeated.
+    Announcement,
     /// A client's `max_wait` ends.
     ClientRequest,
 

@@ -204,6 +204,7 @@ fn print_coverage(reports: &[Report]) {
     };
     print_sum("simulated seconds", &|report| report.duration.as_secs());
     print_sum("messages", &|report| report.message_count);
+    print_sum("readmissions", &|report| report.readmission_count);
     print_sum("faults", &|report| report.fault_count);
     print_sum("key directories lost", &|report| report.key_loss_count);
     print_sum("repair requests", &|report| report.repair_request_count);

@@ -40,6 +40,10 @@ impl Simulation<'_> {
     ) -> Result<(), Violation> {
         tracing::trace!(now = ?self.now(), %sender, ?recipients, content = ?envelope.message, "send");
         self.report.message_count += recipients.len() as u64;
+        if let Message::Arrival(tally_replica::ArrivalMessage::Readmit(batches)) = &envelope.message
+        {
+            self.report.readmission_count += batches.len() as u64;
+        }
         self.trace.update(&self.now().as_nanos().to_le_bytes());
         self.trace.update(&tally_protocol::encoding::encode(&(
             sender.node,

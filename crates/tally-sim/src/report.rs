@@ -89,6 +89,8 @@ pub struct Report {
     pub orphaned_duplicate_count: u64,
     /// The number of answers with a delay certificate.
     pub delay_certificate_count: u64,
+    /// The number of times that a node sent an arrival certificate to its peers.
+    pub readmission_count: u64,
     /// The number of submissions that preceded another in one request.
     pub pipelined_count: u64,
     /// The number of nodes that have the whole archive of a result, but not all of its outcomes.

@@ -73,10 +73,7 @@ impl Attempt {
         );
         let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
         if self.is_waiting_query() {
-            let (check_time, _) =
-                (context.state.last_holder_check).filter(|(_, nodes)| nodes.contains(self.node))?;
-            let timeout = round_trip + REPLY_MARGIN + HEARD_MARGIN + health.upload_delay;
-            return (record.heard_at < Some(check_time)).then_some(check_time + timeout);
+            return None;
         }
         let Purpose::Upload { allowance, wait } = self.purpose else {
             // Several silent nodes in a row are more likely all busy than all stopped.

@@ -24,7 +24,6 @@ pub(super) enum Pending {
     Delivery(usize),
     /// A heartbeat stream, and when it was requested.
     Heartbeats(NodeId, Duration),
-    HolderCheck,
     RateProbe,
 }
 
@@ -39,8 +38,8 @@ pub(super) struct SharedState {
     pub downlink: Downlink,
     /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
     pub measurement: Option<(RequestId, u32)>,
-    /// The time and the nodes of the last holder check.
-    pub last_holder_check: Option<(Duration, NodeSet)>,
+    /// Whether a node has proven that receipts are slow for everyone.
+    pub is_delay_proven: bool,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
     /// The silent nodes about which an earlier delivery has a pending query.

@@ -7,7 +7,6 @@
 //! | `transfer` | Starts the submissions in order, and routes the responses |
 //! | `pipeline` | How the last submissions share a few requests |
 //! | `rate_probe` | Whether another node is faster than a slow entry node |
-//! | `holder_check` | Whether the holders still run, shortly before the deadline |
 //! | `requests` | The state of one submission, and the requests that it calls for |
 //! | `replies` | What a response changes for that submission |
 //! | `submission` | What is known about it, and its pending requests |
@@ -23,7 +22,6 @@
 mod attempt;
 mod context;
 mod downlink;
-mod holder_check;
 mod items;
 mod late;
 mod own_check;

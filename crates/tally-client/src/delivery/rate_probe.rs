@@ -113,6 +113,7 @@ impl RateProbe {
                         submission: None,
                         batch: None,
                         entry_node: None,
+                        arrival: None,
                     },
                     wait: Duration::ZERO,
                     is_first: true,

@@ -132,6 +132,10 @@ impl Delivery {
         if context.state.is_closing {
             self.polls.nodes.insert(node);
             self.polls.closing.insert(node);
+            // The node admits it once a query has shown the certificate.
+            if self.arrival.is_some() && !self.arrival_recipients.contains(node) {
+                self.uploaded.remove(node);
+            }
         } else if !(self.is_over_quota && context.health.profile == Profile::Pooled) {
             // One carrier's quota must not keep the others of a shared client from the node.
             (context.health).demote_node(node, context.now + DECLINE_DELAY);
@@ -159,11 +163,16 @@ impl Delivery {
     ) {
         self.schedule.add_reached(node);
         let is_isolated = storage.is_some_and(is_isolated);
+        match is_isolated {
+            true => _ = self.schedule.isolated.insert(node),
+            false => self.schedule.isolated.remove(node),
+        }
         if let Some(storage) = storage
             && (is_isolated || !storage.is_admitting || storage.state == StorageState::Replicated)
         {
             self.schedule.may_be_isolated = is_isolated
-                && storage.is_admitting
+                && (storage.is_admitting
+                    || self.schedule.get_skipped_nodes(context).contains(node))
                 && (!self.is_replicated || self.holder == Some(node));
         }
         // Without a quorum, the delay shows no overload, and a third node may have one.
@@ -179,7 +188,8 @@ impl Delivery {
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
             self.schedule.add_proven_delay(context, delay, has_batch);
-            self.schedule.start_quiet_period(context, delay);
+            self.schedule.await_certificate(context, delay);
+            context.state.is_delay_proven |= !delay.is_zero();
         }
     }
 

@@ -7,6 +7,7 @@
 //!    fetches the batch at once, so no entry node can censor by withholding it.
 //! 4. Upload again only to a node that answers `missing`.
 //! 5. While the verdict is late, ask further nodes by the [`AskSchedule`], each in place of the last.
+//! 6. A query shows the arrival certificate, with which 3 to 5 also work after the deadline.
 
 use std::time::Duration;
 
@@ -78,10 +79,7 @@ impl Delivery {
             if stall_time.is_some_and(|time| context.poll_deadline(time)) {
                 context.health.mark_silent(context.now, attempt.node);
                 waiting.remove(attempt.node);
-                // A holder that is slow to answer a check is more likely busy than one of many failed nodes.
-                if !attempt.is_waiting_query() {
-                    stalled.insert(attempt.node);
-                }
+                stalled.insert(attempt.node);
             } else if attempt.is_upload() {
                 return State::Uploading;
             } else {
@@ -98,6 +96,7 @@ impl Delivery {
             |attempt: &Attempt| !attempt.is_waiting_query() && attempt.is_unheard(context);
         let is_lost = !self.may_be_held
             || is_urgent
+                && !self.schedule.is_quiet(context)
                 && waiting.is_empty()
                 && self.attempts.iter().all(is_unheard)
                 && self.may_upload_copy(context);
@@ -138,7 +137,7 @@ impl Delivery {
     fn send_queries(
         &mut self,
         context: &mut Context,
-        waiting: NodeSet,
+        mut waiting: NodeSet,
         stalled: NodeSet,
         may_ask: bool,
     ) {
@@ -150,6 +149,13 @@ impl Delivery {
         let can_wait = self.was_delivered_earlier(context)
             && (self.tracker.items().iter()).any(|item| item.latency.is_some())
             && context.state.uplink.get_remaining_size() > 0;
+        // A poll cannot show that the holder still runs, and a certificate needs another node.
+        if let Some(holder) = self
+            .holder
+            .filter(|_| self.schedule.needs_second_node(context))
+        {
+            waiting.remove(holder);
+        }
         let spare_count = 2 * (stalled.len() + self.lagging_count);
         self.ask_nodes(context, waiting.len(), spare_count, may_ask && !can_wait);
         if may_ask || !self.was_delivered_earlier(context) {
@@ -258,9 +264,10 @@ impl Delivery {
             true => (2 * signed_count).clamp(1, missing_count + 1),
             false => 1,
         };
-        let is_due = may_ask
-            && context.poll_deadline(self.schedule.next_ask_at.max(context.get_downlink_time()));
+        let ask_time = self.schedule.get_ask_time(context);
+        let is_due = may_ask && context.poll_deadline(ask_time.max(context.get_downlink_time()));
         let count = match waiting_count {
+            0 if !context.poll_deadline(self.schedule.get_failover_time(context)) => 0,
             0 => expected_count.max(spare_count).min(MAX_PARALLEL_ASKS),
             _ => (expected_count.saturating_sub(waiting_count)).max(usize::from(is_due)),
         };
@@ -272,7 +279,7 @@ impl Delivery {
                 self.end_polls(context);
             }
             self.schedule.record_ask(context);
-            context.poll_deadline(self.schedule.next_ask_at);
+            context.poll_deadline(self.schedule.get_ask_time(context));
             // A slow fetch would end as `missing`, and so cause an upload.
             let wait = match self.holder.is_some() && self.schedule.is_overloaded() {
                 true => POLL_WAIT / 4,

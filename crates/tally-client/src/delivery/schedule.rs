@@ -3,10 +3,11 @@
 //! Nodes that say that they hold a submission may be censors, or the committee may be overloaded.
 //! Questions escape the former and worsen the latter. So they follow each other quickly, unless a
 //! [`DelayCertificate`](tally_protocol::DelayCertificate) proves that receipts are slow for everyone.
+//! Near the deadline, an [`ArrivalCertificate`] lets them wait until the other carriers' uploads are over.
 
 use std::time::Duration;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{ArrivalCertificate, ArrivalRoot, NodeId, NodeSet};
 
 use super::context::Context;
 use crate::health::LONG_ATTEMPT_INTERVAL;
@@ -15,30 +16,46 @@ use crate::health::LONG_ATTEMPT_INTERVAL;
 pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
 /// A verdict is late after this multiple of the proven delay.
 const DELAY_FACTOR: u32 = 2;
-/// This close to the deadline, questions in an overload cost more bids than censors could.
+/// This close to the deadline, a submission with an arrival certificate causes no question.
 const QUIET_PERIOD: Duration = Duration::from_secs(5);
-/// That period is at most this multiple of the proven delay: 3 s for the shortest that nodes report.
+/// The certificate is awaited only with under this multiple of the proven delay left.
 const QUIET_FACTOR: u32 = 6;
+/// Without an overload, the first question after the deadline, or after a failure, is spread over this time.
+const SPREAD: Duration = Duration::from_secs(1);
 /// What a busy node may add to the round trip of a poll.
 const POLL_MARGIN: Duration = Duration::from_millis(200);
 /// While only isolated nodes may hold a submission, an interval is at most this fraction of the time left.
 const ISOLATED_DIVISOR: u32 = 4;
-/// The same if they admit items after the known deadline, since an outage extends the claim period.
+/// The same after the known deadline, which an outage can extend.
 const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
+
+/// What a quorum's arrival certificate allows.
+#[derive(Clone, Copy, Debug)]
+struct Protection {
+    /// When the submission was first uploaded.
+    sent_at: Duration,
+    /// For how long after the deadline nodes admit it.
+    period: Duration,
+    /// A number from 0 to 1 that spreads the clients' questions.
+    jitter: f64,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct AskSchedule {
     /// The nodes that have responded. A weak quorum of them includes an honest one.
     reached: NodeSet,
+    /// The nodes whose last answer said that they are isolated.
+    pub isolated: NodeSet,
     /// The longest delay that a certificate has shown.
     proven_delay: Duration,
     /// When the first and the last node were asked.
     ask_times: Option<(Duration, Duration)>,
-    /// Whether an isolated node that admits items has answered, and the submission is not known to be replicated.
+    /// Whether an isolated node has answered, and the submission is not known to be replicated.
     pub may_be_isolated: bool,
-    pub next_ask_at: Duration,
-    /// Before this time, no poll ends early to renew the certificate.
-    quiet_until: Duration,
+    next_ask_at: Duration,
+    /// Until when the first question has waited for an arrival certificate.
+    awaited_until: Option<Duration>,
+    protection: Option<Protection>,
 }
 
 impl AskSchedule {
@@ -55,20 +72,93 @@ impl AskSchedule {
     pub fn reset_intervals(&mut self, now: Duration) {
         (self.proven_delay, self.ask_times) = (Duration::ZERO, Some((now, now)));
         self.next_ask_at = self.next_ask_at.min(now + USUAL_DELAY);
+        self.protection = None;
     }
 
-    pub fn is_quiet(&self, now: Duration) -> bool {
-        now < self.quiet_until
+    /// Notes a quorum's `certificate` of a submission that was first uploaded at `sent_at`.
+    pub fn set_certificate(&mut self, sent_at: Duration, certificate: &ArrivalCertificate) {
+        // The answer that brings it can be early, and then shows no late verdict.
+        self.next_ask_at = self.next_ask_at.max(sent_at + USUAL_DELAY);
+        self.protection = Some(Protection {
+            sent_at,
+            period: Duration::from_millis(certificate.statement.readmission_period_ms),
+            jitter: f64::from(certificate.arrival.submission.0[0]) / 256.0,
+        });
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.protection.is_some()
+    }
+
+    /// Returns the deadline and the protection, if the set stays open for the submission after it.
+    fn get_protection(&self, context: &Context) -> Option<(Duration, Protection)> {
+        (context.state.deadline.zip(self.protection)).filter(|(deadline, protection)| {
+            *deadline < protection.sent_at + ArrivalRoot::MAX_AWAITED_AGE
+        })
+    }
+
+    /// Returns the start and the end of the time without questions, unless one has followed the deadline.
+    fn get_quiet_period(&self, context: &Context) -> Option<std::ops::Range<Duration>> {
+        let (deadline, Protection { period, jitter, .. }) = self.get_protection(context)?;
+        let delay = match context.state.is_delay_proven {
+            true => period.mul_f64(0.125 + 0.225 * jitter),
+            false => SPREAD.mul_f64(0.3 + 0.7 * jitter),
+        };
+        (self.ask_times.is_none_or(|(_, time)| time < deadline))
+            .then(|| deadline.saturating_sub(QUIET_PERIOD)..deadline + delay)
+    }
+
+    /// Returns when a late verdict causes the next question.
+    pub fn get_ask_time(&self, context: &Context) -> Duration {
+        (self.get_quiet_period(context))
+            .filter(|period| self.next_ask_at.max(context.now) >= period.start)
+            .map_or(self.next_ask_at, |period| period.end)
+    }
+
+    /// Returns whether a question has followed the deadline, so that the set may be open only for this submission.
+    pub fn needs_second_node(&self, context: &Context) -> bool {
+        self.get_protection(context).is_some() && self.get_quiet_period(context).is_none()
+    }
+
+    /// Returns when a failed node is replaced. In an overload, the time before the deadline is left to the
+    /// uploads that have no certificate.
+    pub fn get_failover_time(&self, context: &Context) -> Duration {
+        (self.get_protection(context))
+            .filter(|_| context.state.is_delay_proven && self.is_quiet(context))
+            .map_or(Duration::ZERO, |(deadline, protection)| {
+                deadline + SPREAD.mul_f64(protection.jitter)
+            })
+    }
+
+    pub fn is_quiet(&self, context: &Context) -> bool {
+        (self.get_quiet_period(context)).is_some_and(|period| period.contains(&context.now))
+    }
+
+    pub fn is_awaiting_certificate(&self, now: Duration) -> bool {
+        Some(now) < self.awaited_until
     }
 
     pub fn is_overloaded(&self) -> bool {
         self.proven_delay >= USUAL_DELAY
     }
 
+    /// Returns the isolated nodes if the deadline has passed and the others can be a quorum. Only those
+    /// others can then know of an extension.
+    pub fn get_skipped_nodes(&self, context: &Context) -> NodeSet {
+        let can_skip = self.isolated.len() < context.health.committee.blocking_minority();
+        match can_skip && context.is_overdue() {
+            true => self.isolated,
+            false => NodeSet::default(),
+        }
+    }
+
     /// Returns whether a further node could still rescue a censored submission.
     fn is_censorable(&self, context: &Context) -> bool {
+        let period = self
+            .protection
+            .map_or(Duration::ZERO, |protection| protection.period);
         self.reached.len() < context.health.committee.weak_quorum()
-            && (context.state.deadline).is_none_or(|deadline| context.now < deadline)
+            && (context.state.deadline).is_none_or(|deadline| context.now < deadline + period)
     }
 
     /// Notes a proven `delay`. The first question gives the submission a second holder, so it waits only
@@ -90,14 +180,15 @@ impl AskSchedule {
         };
     }
 
-    /// Postpones all questions until after the deadline, if that is near in proportion to `proven_delay`.
-    /// A censor can replay an old certificate, but that proves no delay.
-    pub fn start_quiet_period(&mut self, context: &mut Context, proven_delay: Duration) {
+    /// Gives the entry node half of the time left for an arrival certificate, once, if the deadline is near
+    /// in proportion to `proven_delay`. A censor can replay an old delay certificate, but that proves no delay.
+    pub fn await_certificate(&mut self, context: &Context, proven_delay: Duration) {
         let period = QUIET_PERIOD.min(proven_delay * QUIET_FACTOR);
         if let Some(time_left) = context.get_time_left().filter(|time| *time < period) {
-            let delay = QUIET_PERIOD / 2 + context.health.draw_delay(QUIET_PERIOD * 3 / 2);
-            self.next_ask_at = context.now + time_left + delay;
-            self.quiet_until = self.next_ask_at;
+            let time = context.now + (time_left / 2).max(POLL_MARGIN);
+            self.next_ask_at = self
+                .next_ask_at
+                .max(*self.awaited_until.get_or_insert(time));
         }
     }
 
@@ -129,8 +220,8 @@ impl AskSchedule {
     /// Returns the wait of a poll at `node` whose reply brings a new certificate before the next question.
     pub fn get_poll_wait(&self, context: &Context, node: NodeId) -> Option<Duration> {
         let reply_time = context.now + context.health.get_round_trip(node) + POLL_MARGIN;
-        let wait = self.next_ask_at.checked_sub(reply_time);
-        (self.is_censorable(context) && !self.is_quiet(context.now))
+        let wait = self.get_ask_time(context).checked_sub(reply_time);
+        (self.is_censorable(context) && !(self.is_quiet(context) && context.state.is_delay_proven))
             .then(|| wait.unwrap_or(USUAL_DELAY))
     }
 }

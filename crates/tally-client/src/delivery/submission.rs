@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tally_protocol::api::OutcomesRequest;
-use tally_protocol::{Digest, ItemId, NodeId, NodeSet, Submission};
+use tally_protocol::api::{OutcomesRequest, encode_base64};
+use tally_protocol::{ArrivalCertificate, Digest, ItemId, NodeId, NodeSet, Submission};
 
 use super::attempt::{Attempt, Purpose, get_spare_time};
-use super::context::{Context, Pending};
+use super::context::{Context, Pending, SharedState};
 use super::items::ItemTracker;
 use super::late::LateCheck;
 use super::polls::Polls;
@@ -36,6 +36,9 @@ pub(super) struct Delivery {
     /// The first node that has said that it holds the submission, and has not lost it since.
     pub holder: Option<NodeId>,
     pub batch: Option<Digest>,
+    /// Its arrival certificate, and the nodes that have been shown that.
+    pub arrival: Option<String>,
+    pub arrival_recipients: NodeSet,
     /// Whether a node has said that enough nodes hold it to keep the set open.
     pub is_replicated: bool,
     /// Whether the last node to say that it holds the submission had no quorum, but was not isolated.
@@ -78,6 +81,8 @@ impl Delivery {
             target: None,
             holder: None,
             batch: None,
+            arrival: None,
+            arrival_recipients: NodeSet::default(),
             is_replicated: false,
             is_quorum_lost: false,
             may_be_held: false,
@@ -123,12 +128,26 @@ impl Delivery {
             && self.attempts.is_empty()
     }
 
-    /// Returns the nodes that it waits at, unless they can stop without a loss.
-    pub fn get_critical_holders(&self) -> NodeSet {
-        match self.is_replicated || self.tracker.is_complete() {
-            true => NodeSet::default(),
-            false => self.polls.nodes.union(self.get_queried_nodes()),
+    /// Keeps `certificate` if it proves more than the last one. Returns `false` if it is invalid.
+    pub fn add_arrival(&mut self, state: &SharedState, certificate: ArrivalCertificate) -> bool {
+        let (header, statement) = (self.submission.header(), certificate.statement);
+        let committee = state.get_signing_committee(header.round);
+        let has_quorum = certificate.has_quorum(committee);
+        if self.schedule.is_certified() || self.arrival.is_some() && !has_quorum {
+            return true;
         }
+        if (statement.round, statement.kind) != (header.round, header.kind)
+            || !certificate.verify(committee)
+        {
+            return false;
+        }
+        if let Some(upload) = self.uploads.first().filter(|_| has_quorum) {
+            let sent_at = state.created_at + upload.sent_after;
+            self.schedule.set_certificate(sent_at, &certificate);
+        }
+        self.batch = Some(certificate.arrival.batch);
+        self.arrival = Some(encode_base64(&certificate.to_weak(committee)));
+        true
     }
 
     /// Cancels an unacknowledged upload to `slow_node`, so that it is repeated at `node`.
@@ -197,11 +216,11 @@ impl Delivery {
     /// Returns the next node for an upload or a query, once its `Retry-After` and the budget allow it.
     pub fn select_node(&mut self, context: &mut Context, is_upload: bool) -> Option<NodeId> {
         let refusing = self.tracker.get_refusing_nodes();
+        let skipped = self.schedule.get_skipped_nodes(context);
         let get_excluded = |delivery: &Self| match is_upload {
             true => delivery.uploaded,
-            false => {
-                (delivery.tried.union(delivery.polls.nodes)).union(delivery.get_queried_nodes())
-            }
+            false => (delivery.tried.union(delivery.polls.nodes))
+                .union(delivery.get_queried_nodes().union(skipped)),
         };
         if get_excluded(self).union(refusing) == context.health.committee.nodes() {
             (self.tried, self.uploaded) = (self.rejecting, self.rejecting);
@@ -309,7 +328,9 @@ impl Delivery {
     /// Returns whether it still relies on `node`, which has yet to answer its upload or is polled in the
     /// quiet period.
     pub fn is_waiting_at(&self, context: &Context, node: NodeId) -> bool {
-        let is_quiet = self.schedule.is_quiet(context.now) && self.polls.nodes.contains(node);
+        let is_quiet = self.polls.nodes.contains(node)
+            && (self.schedule.is_quiet(context)
+                || self.schedule.is_awaiting_certificate(context.now));
         let last_upload = self.attempts.iter().rfind(|attempt| attempt.is_upload());
         last_upload.map_or(is_quiet, |upload| upload.node == node)
             && self.holder.is_none_or(|holder| holder == node)
@@ -354,6 +375,11 @@ impl Delivery {
             Some(_) => get_spare_time(context, context.now).min(USUAL_DELAY),
             None => wait,
         };
+        let arrival = (self.arrival.clone())
+            .filter(|_| self.holder != Some(node) && !self.tracker.is_complete());
+        if arrival.is_some() {
+            self.arrival_recipients.insert(node);
+        }
         let header = self.submission.header();
         let call = Call::Outcomes {
             round: header.round,
@@ -363,6 +389,7 @@ impl Delivery {
                 submission: Some(self.submission.id()),
                 batch: self.batch,
                 entry_node,
+                arrival,
             },
             wait,
             is_first: purpose != Purpose::Poll,

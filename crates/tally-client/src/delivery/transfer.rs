@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    CarrierIndex, Committee, NodeId, NodeSet, Reason, ShardIndex, Submission, VerifiedRound,
+    ArrivalCertificate, CarrierIndex, Committee, NodeId, NodeSet, Reason, ShardIndex, Submission,
+    VerifiedRound,
 };
 
 use super::attempt::Attempt;
 use super::context::{Context, FINAL_PERIOD, Pending, SharedState};
 use super::downlink::{Downlink, MAX_UNPROVEN_TIME};
-use super::holder_check::HolderCheck;
 use super::items::ItemReport;
 use super::pipeline::Pipeline;
 use super::rate_probe::RateProbe;
@@ -68,7 +68,6 @@ pub struct Transfer {
     /// Whether one has failed. No further one is started then.
     has_pipeline_failed: bool,
     rate_probe: RateProbe,
-    holder_check: HolderCheck,
     state: SharedState,
     /// The indices of the submission and the item of each verdict that the caller has not taken.
     new_verdicts: Vec<(usize, usize)>,
@@ -106,7 +105,6 @@ impl Transfer {
             admitted_pipelines: Vec::new(),
             has_pipeline_failed: false,
             rate_probe: RateProbe::default(),
-            holder_check: HolderCheck::default(),
             state: SharedState {
                 committee: committee.clone(),
                 shard: None,
@@ -114,7 +112,7 @@ impl Transfer {
                 uplink: Uplink::new(),
                 downlink: Downlink::default(),
                 measurement: None,
-                last_holder_check: None,
+                is_delay_proven: false,
                 is_closing: false,
                 suspected_nodes: NodeSet::default(),
                 created_at: now,
@@ -234,7 +232,7 @@ impl Transfer {
         }
     }
 
-    /// Leaves a slow entry node, checks the holders, cancels useless pipelines, and resumes the
+    /// Leaves a slow entry node, cancels useless pipelines, and resumes the
     /// deliveries that an acknowledged one has carried.
     fn check_nodes(&mut self, now: Duration, health: &mut HealthTable) {
         let state = &mut self.state;
@@ -246,11 +244,6 @@ impl Transfer {
                 delivery.move_upload(context, slow_node, node);
             }
         }
-        let holders =
-            (self.active.iter()).map(|index| self.deliveries[*index].get_critical_holders());
-        let holders = holders.fold(NodeSet::default(), NodeSet::union);
-        self.holder_check
-            .check_holders(context, holders, self.deliveries.len());
         for pipeline in &self.pipelines {
             pipeline.cancel_if_useless(context, &mut self.deliveries);
         }
@@ -300,6 +293,17 @@ impl Transfer {
         self.queued.make_contiguous().sort_unstable();
         for delivery in &mut self.deliveries[index + 1..] {
             delivery.redirect_upload(silent_node, target);
+        }
+    }
+
+    /// Gives each of the `certificates` to its delivery, up to the first that is invalid.
+    fn add_arrivals(&mut self, certificates: Vec<ArrivalCertificate>) {
+        for certificate in certificates {
+            let delivery = (self.deliveries.iter_mut())
+                .find(|delivery| delivery.submission.id() == certificate.arrival.submission);
+            if delivery.is_some_and(|delivery| !delivery.add_arrival(&self.state, certificate)) {
+                return;
+            }
         }
     }
 
@@ -460,7 +464,6 @@ impl Operation for Transfer {
                     self.admitted_pipelines.push((pipeline, now));
                 }
             }
-            Some(Pending::HolderCheck) => state.requests.cancel_request(id),
             Some(Pending::RateProbe) => {
                 let submission = &self.deliveries[0].submission;
                 (self.rate_probe).handle_progress(&mut Context { now, health, state }, submission)
@@ -482,13 +485,16 @@ impl Operation for Transfer {
         now: Duration,
         health: &NodeHealth,
         id: RequestId,
-        response: Response,
+        mut response: Response,
     ) {
         // A stream that has ended stays pending, so that a node cannot make the client spin on it.
         let Some(&Pending::Delivery(index)) = self.state.requests.pending.get(&id) else {
             return;
         };
         self.state.requests.pending.remove(&id);
+        if let Response::Answers(answers) = &mut response {
+            self.add_arrivals(std::mem::take(&mut answers.arrivals));
+        }
         let (delivery, state) = (&mut self.deliveries[index], &mut self.state);
         let items = delivery.tracker.items().iter().enumerate();
         let unknown =

@@ -107,7 +107,7 @@ fn refusals_of_another_submission_or_round_are_ignored() {
                     items: Vec::new(),
                     refusal: Some(refusal),
                     storage: None,
-                    delay: None,
+                    ..Default::default()
                 },
             )
         };
@@ -214,7 +214,7 @@ fn duplicate_needs_the_first_receipt() {
                     items: vec![(id, answer)],
                     refusal: None,
                     storage: None,
-                    delay: None,
+                    ..Default::default()
                 },
             )],
         )[0]

@@ -199,7 +199,7 @@ pub fn convert_receipts(receipts: Vec<Receipt>) -> Answers {
         items: receipts.into_iter().map(convert).collect(),
         refusal: None,
         storage: None,
-        delay: None,
+        ..Default::default()
     }
 }
 
@@ -237,6 +237,46 @@ pub fn sign_delay(
     DelayCertificate(signers.map(sign).collect())
 }
 
+/// Returns the certificate of `submission` at `origin`, by the last `signer_count` nodes.
+pub fn sign_arrival(
+    committee: &Committee,
+    origin: NodeId,
+    submission: Digest,
+    signer_count: usize,
+) -> ArrivalCertificate {
+    let arrival = Arrival {
+        batch: submission,
+        submission,
+    };
+    let statement = ArrivalRoot {
+        round: ROUND,
+        kind: ItemKind::Bid,
+        origin,
+        readmission_period_ms: 20_000,
+        leaf_count: 1,
+        root: Arrival::build_tree(&[arrival])
+            .root()
+            .expect("the tree has a leaf"),
+    };
+    let signers = committee
+        .nodes()
+        .iter()
+        .skip(committee.node_count() - signer_count);
+    let sign = |node| {
+        (
+            node,
+            Signed::new(committee, node, &get_node_key(node), statement).signature,
+        )
+    };
+    ArrivalCertificate {
+        arrival,
+        index: 0,
+        path: Vec::new(),
+        statement,
+        signatures: signers.map(sign).collect(),
+    }
+}
+
 /// Returns the answers in which `node` refuses all of `ids`.
 pub fn refuse_items(
     committee: &Committee,
@@ -253,7 +293,7 @@ pub fn refuse_items(
         items,
         refusal: Some(sign_refusal(committee, node, scope)),
         storage: None,
-        delay: None,
+        ..Default::default()
     }
 }
 

@@ -63,15 +63,11 @@ fn measure_upload_delay(return_time: Duration, are_isolated_nodes_running: bool)
 }
 
 #[test]
-#[should_panic(expected = "known issue: a client waits at an isolated node after the deadline")]
-fn known_issue_isolated_holder_delays_an_upload_after_an_extension() {
+fn isolated_holder_does_not_delay_an_upload_after_an_extension() {
     let [control_delay, delay] = [false, true].map(|is_running| {
         let return_times = (100..130).step_by(5).map(Duration::from_secs);
         (return_times.map(|time| measure_upload_delay(time, is_running))).max()
     });
     assert!(control_delay < Some(ms(15_000)), "{control_delay:?}");
-    assert!(
-        delay < Some(ms(15_000)),
-        "known issue: a client waits at an isolated node after the deadline: {delay:?}"
-    );
+    assert!(delay < Some(ms(15_000)), "{delay:?}");
 }

@@ -47,7 +47,7 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
                         items: Vec::new(),
                         refusal: None,
                         storage: None,
-                        delay: None,
+                        ..Default::default()
                     })
                 }
                 _ if node == ENTRY_NODE && std::mem::take(&mut is_lagging) => continue,
@@ -252,7 +252,7 @@ fn collect_uploads(
                         has_quorum: true,
                         is_lagging: false,
                     }),
-                    delay: None,
+                    ..Default::default()
                 }),
             };
             health.handle_response(now, &request, &response);
@@ -334,7 +334,7 @@ fn create_missing_response(is_admitting: bool, is_isolated: bool) -> Response {
             has_quorum: !is_isolated,
             is_lagging: is_isolated,
         }),
-        delay: None,
+        ..Default::default()
     })
 }
 

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "http")]
 mod archive;
+mod arrival;
 mod book;
 mod burst;
 mod calendar;

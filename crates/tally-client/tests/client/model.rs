@@ -4,16 +4,17 @@
 //! verdict exists `commit_delay` later. `link` models handshakes and the uplink. Consensus, the
 //! downlink and CPU time are not modelled.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use tally_client::*;
 use tally_protocol::api::{
     ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL, Storage, StorageState,
+    decode_base64,
 };
 use tally_protocol::{
-    Answer, Answers, Committee, DelayCertificate, Item, ItemId, ItemKind, LaneIndex, NodeId,
-    NodeSet, Reason, RefusalScope,
+    Answer, Answers, ArrivalCertificate, Committee, DelayCertificate, Digest, Item, ItemId,
+    ItemKind, LaneIndex, NodeId, NodeSet, Reason, RefusalScope,
 };
 
 use crate::fixture::*;
@@ -37,6 +38,9 @@ const PEER_TIMEOUT: Duration = ms(500);
 /// The time from the close to the closed set.
 const SEAL_DELAY: Duration = ms(4_000);
 
+/// The same while a certified submission is missing.
+const MAX_SEAL_DELAY: Duration = ms(22_000);
+
 /// How a node behaves from [`Scenario::fault_at`] on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -52,6 +56,8 @@ pub enum Fault {
     Lagging(Duration),
     /// It drops submissions, and says that a weak quorum has every one that it is asked about.
     Censoring,
+    /// It censors, and shows a true arrival certificate with this many signatures.
+    CensoringCertified(usize),
     /// It censors, and says that it has no quorum.
     DenyingQuorum,
     /// It censors, and shows a delay that only the faulty nodes have signed, or that is long over.
@@ -116,6 +122,10 @@ pub struct Scenario {
     pub pacing_interval: Duration,
     /// Whether a node that is asked for another node's submission fetches it in time.
     pub is_fetching: bool,
+    /// The time from an admission to its arrival certificate.
+    pub arrival_delay: Duration,
+    /// A node that is killed or paused loses what it has admitted within this time before.
+    pub backlog: Duration,
     pub close: Duration,
     pub options: DeliveryOptions,
 }
@@ -141,6 +151,8 @@ impl Scenario {
             commit_delay: ms(300),
             pacing_interval: Duration::ZERO,
             is_fetching: true,
+            arrival_delay: ms(200),
+            backlog: Duration::ZERO,
             close: ms(3_600_000),
             options: DeliveryOptions::default(),
         }
@@ -201,6 +213,10 @@ impl Scenario {
             waits: Vec::new(),
             entry_nodes: HashMap::new(),
             uploaded_nodes: HashMap::new(),
+            submissions: HashMap::new(),
+            certified_at: HashMap::new(),
+            unreported: HashMap::new(),
+            presented: HashSet::new(),
             run: Run::default(),
             committee,
             scenario: Self {
@@ -305,6 +321,14 @@ struct Model {
     entry_nodes: HashMap<ItemId, NodeSet>,
     /// The nodes that each transfer has uploaded to.
     uploaded_nodes: HashMap<usize, NodeSet>,
+    /// The transfer and the id of each submission, by its first item.
+    submissions: HashMap<ItemId, (usize, Digest)>,
+    /// When an entry node has a submission's arrival certificate.
+    certified_at: HashMap<(ItemId, NodeId), Duration>,
+    /// The submissions of a transfer at a node whose certificates no answer has had.
+    unreported: HashMap<(usize, NodeId), Vec<ItemId>>,
+    /// The submissions whose valid certificates a node has been shown.
+    presented: HashSet<(ItemId, NodeId)>,
     run: Run,
 }
 
@@ -332,6 +356,10 @@ impl Model {
             &items,
         );
         let submissions = submissions.expect("the items are small");
+        let ids = submissions
+            .iter()
+            .map(|submission| (submission.header().item_ids[0], (index, submission.id())));
+        self.submissions.extend(ids);
         for submission in &submissions[..self.scenario.delivered_count] {
             let ids = submission.header().item_ids.iter();
             self.decided_at.extend(ids.map(|id| (*id, time)));
@@ -600,6 +628,12 @@ impl Model {
                 (error.flatten()).or_else(|| self.get_answers(now, key, &request, ids, *wait))
             }
             (Call::Outcomes { query, wait, .. }, _) => {
+                if let Some(text) = query.arrival.as_ref().filter(|_| is_new) {
+                    let certificate: ArrivalCertificate =
+                        decode_base64(text).expect("the client encodes it");
+                    assert!(certificate.verify(&self.committee));
+                    self.presented.insert((query.ids[0], node));
+                }
                 self.get_answers(now, key, &request, &query.ids, *wait)
             }
         };
@@ -637,8 +671,16 @@ impl Model {
             .iter();
         let is_alone = fault == Some(Fault::Isolated) || !self.scenario.is_fetching;
         let state = match fault {
-            Some(Fault::Censoring | Fault::DenyingQuorum | Fault::ForgingDelay) => {
-                StorageState::Replicated
+            Some(
+                Fault::Censoring
+                | Fault::CensoringCertified(_)
+                | Fault::DenyingQuorum
+                | Fault::ForgingDelay,
+            ) => StorageState::Replicated,
+            None if !self.decided_at.contains_key(&id)
+                && self.certified_at.contains_key(&(id, node)) =>
+            {
+                StorageState::Stored
             }
             _ if is_alone && entry_nodes.any(|entry| entry == node) => StorageState::Stored,
             _ if is_alone => StorageState::Missing,
@@ -656,12 +698,72 @@ impl Model {
         Storage {
             state,
             batch: (state != StorageState::Missing).then_some(tally_protocol::Digest(id.0)),
-            is_admitting: now < self.scenario.close,
+            is_admitting: self.is_admitting(now, node, id),
             has_quorum: !is_cut_off(node)
                 && cut_off_count <= 7
                 && fault != Some(Fault::DenyingQuorum),
             is_lagging: matches!(fault, Some(Fault::Isolated | Fault::Lagging(_))),
         }
+    }
+
+    /// Returns when the set closes, as far as it concerns the submission that starts with item `id`.
+    fn get_seal_time(&self, id: ItemId) -> Duration {
+        let nodes = self.committee.nodes();
+        let is_certified = nodes
+            .iter()
+            .any(|node| self.certified_at.contains_key(&(id, node)));
+        self.scenario.close
+            + if is_certified {
+                MAX_SEAL_DELAY
+            } else {
+                SEAL_DELAY
+            }
+    }
+
+    fn is_admitting(&self, now: Duration, node: NodeId, id: ItemId) -> bool {
+        now < self.scenario.close
+            || self.presented.contains(&(id, node)) && now < self.get_seal_time(id)
+    }
+
+    /// Returns how many nodes sign the announcements of `node`.
+    fn count_arrival_signers(&self, now: Duration, node: NodeId) -> usize {
+        let Scenario {
+            fault,
+            faulty_count,
+            fault_at,
+            ..
+        } = self.scenario;
+        match self.get_fault(now, node) {
+            Some(Fault::CensoringCertified(count)) => count,
+            Some(Fault::Partitioned) => faulty_count.into(),
+            None if fault == Fault::Partitioned && now >= fault_at => {
+                21 - usize::from(faulty_count)
+            }
+            None | Some(Fault::Lagging(_) | Fault::SlowPath(_) | Fault::Busy(_)) => 14,
+            _ => 0,
+        }
+    }
+
+    /// Returns the arrival certificates in an answer of `node` about the submission that starts with `id`.
+    fn take_arrivals(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        id: ItemId,
+    ) -> Vec<ArrivalCertificate> {
+        let is_ready =
+            |id: &ItemId| (self.certified_at.get(&(*id, node))).is_some_and(|time| now >= *time);
+        let Some(&(index, _)) = self.submissions.get(&id).filter(|_| is_ready(&id)) else {
+            return Vec::new();
+        };
+        let signer_count = self.count_arrival_signers(now, node);
+        let unreported = self.unreported.entry((index, node)).or_default();
+        let others = unreported
+            .extract_if(.., |id| is_ready(id))
+            .filter(|other| *other != id);
+        ([id].into_iter().chain(others))
+            .map(|id| sign_arrival(&self.committee, node, self.submissions[&id].1, signer_count))
+            .collect()
     }
 
     /// Returns the certificate that `node` relays. Nodes measure twice a second, and a heartbeat takes 200 ms.
@@ -684,14 +786,35 @@ impl Model {
         let Scenario {
             close,
             commit_delay,
+            fault_at,
             ..
         } = self.scenario;
+        let is_admitting = self.is_admitting(now, node, id);
+        if is_admitting
+            && self.count_arrival_signers(now, node) >= 7
+            && !self.certified_at.contains_key(&(id, node))
+        {
+            (self.certified_at).insert((id, node), now + self.scenario.arrival_delay);
+            (self
+                .unreported
+                .entry((self.submissions[&id].0, node))
+                .or_default())
+            .push(id);
+        }
+        if (now..now + self.scenario.backlog).contains(&fault_at)
+            && matches!(
+                self.get_fault(fault_at, node),
+                Some(Fault::Killed | Fault::Paused)
+            )
+        {
+            return None;
+        }
         if matches!(
             fault,
             None | Some(
                 Fault::Lagging(_) | Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_)
             )
-        ) && now < close
+        ) && is_admitting
         {
             let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
             self.decided_at.entry(id).or_insert_with(|| {
@@ -699,11 +822,12 @@ impl Model {
                 now + delay
             });
         }
-        if now < close && (fault == Some(Fault::Isolated) || self.decided_at.contains_key(&id)) {
+        if is_admitting && (fault == Some(Fault::Isolated) || self.decided_at.contains_key(&id)) {
             self.entry_nodes.entry(id).or_default().insert(node);
         }
-        let is_closing =
-            (close..close + SEAL_DELAY).contains(&now) && !self.decided_at.contains_key(&id);
+        let is_closing = !is_admitting
+            && (close..self.get_seal_time(id)).contains(&now)
+            && !self.decided_at.contains_key(&id);
         is_closing.then(|| Response::Error(ApiError::new(ErrorCode::Closing, "closing")))
     }
 
@@ -716,7 +840,7 @@ impl Model {
         wait: Duration,
     ) -> Option<Response> {
         let (committee, decided_at) = (&self.committee, self.decided_at.get(&ids[0]));
-        let is_closed = now >= self.scenario.close + SEAL_DELAY;
+        let is_closed = now >= self.get_seal_time(ids[0]);
         let storage = self.get_storage(now, request.node, ids[0]);
         let entry_node = match &request.call {
             Call::Outcomes { query, .. } => query.entry_node,
@@ -726,6 +850,12 @@ impl Model {
             && storage.is_admitting
             && !entry_node.is_some_and(|node| self.is_heard(now, node));
         let arrived_at = *self.arrival_times.entry(key).or_insert(now);
+        let reports_lag = storage.is_lagging && request.get_path().contains("report_lag=true");
+        let is_newly_certified = arrived_at + ms(5_000) > self.scenario.close
+            && self.count_arrival_signers(now, request.node) >= 14
+            && (self.certified_at.get(&(ids[0], request.node)))
+                .is_some_and(|time| arrived_at < *time && *time <= now)
+            && self.certify_delay(now, request.node).is_some();
         let answers = match self.get_fault(now, request.node) {
             Some(Fault::RefusingItems) => refuse_items(committee, request.node, ids, Reason::Late),
             Some(Fault::ForgingReceipts) => {
@@ -744,8 +874,7 @@ impl Model {
             }
             Some(Fault::CensoringSilently | Fault::Unacknowledging) => return None,
             _ if now < arrived_at + wait
-                && !needs_upload
-                && !(storage.is_lagging && request.get_path().contains("report_lag=true")) =>
+                && !(needs_upload || is_newly_certified || reports_lag) =>
             {
                 return None;
             }
@@ -754,6 +883,10 @@ impl Model {
                 refusal: None,
                 storage: Some(storage),
                 delay: self.certify_delay(now, request.node),
+                arrivals: match wait.is_zero() {
+                    true => Vec::new(),
+                    false => self.take_arrivals(now, request.node, ids[0]),
+                },
             },
         };
         Some(Response::Answers(answers))

@@ -148,7 +148,7 @@ fn answers_survive_json() {
         items,
         refusal: Some(refusal),
         storage: None,
-        delay: None,
+        ..Default::default()
     };
     let text = serde_json::to_string(&AnswersResponse::from(&answers)).unwrap();
     let response: AnswersResponse = serde_json::from_str(&text).unwrap();

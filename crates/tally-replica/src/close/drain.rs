@@ -77,6 +77,7 @@ impl Drain {
                     self.state,
                     State::Drained | State::Frozen | State::Sealed { .. }
                 ),
+            readmission_period: self.timing.max_drain,
             ..schedule.get_view(context, age)
         }
     }

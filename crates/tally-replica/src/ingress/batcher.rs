@@ -13,6 +13,7 @@ use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind};
 
 use super::Environment;
+use super::certifier::ArrivalCertifier;
 use super::duplicates::Duplicates;
 use super::queue::{Admitted, Position, Queue};
 use super::screening::{Omission, Screened, screen_group};
@@ -44,6 +45,7 @@ struct RunningJob {
 
 #[derive(Default)]
 pub(super) struct Batcher {
+    pub certifier: ArrivalCertifier,
     queue: Queue,
     next_group: Duration,
     jobs: BTreeMap<u64, RunningJob>,
@@ -61,11 +63,11 @@ pub(super) struct Batcher {
 }
 
 impl Batcher {
-    /// Stores and spreads the `batch` of a group that was at `position` in the queue.
-    fn publish_batch(
+    /// Stores and spreads the `batch` of a group, which has a `position` if it was in the queue.
+    pub fn publish_batch(
         &mut self,
         environment: &mut Environment,
-        position: Position,
+        position: Option<Position>,
         group: &[Admitted],
         batch: Batch,
     ) {
@@ -74,10 +76,11 @@ impl Batcher {
                 .iter()
                 .map(|entry| (entry.submission.id(), batch.id())),
         );
-        let delay = match position.is_penalized {
+        self.certifier.add_batch(environment.context, &batch, group);
+        let delay = position.map_or(Duration::ZERO, |position| match position.is_penalized {
             true => Duration::MAX,
             false => (position.virtual_time).saturating_sub(environment.context.now.monotonic),
-        };
+        });
         (environment.mempool).publish_batch(
             environment.context,
             &environment.close,
@@ -98,7 +101,7 @@ impl Batcher {
             let batch =
                 Batch::from_submissions(first.submission.header().kind, submissions.collect());
             let batch = (environment.mempool).assign_origin(environment.context, batch);
-            self.publish_batch(environment, position, group, batch);
+            self.publish_batch(environment, Some(position), group, batch);
         }
     }
 
@@ -208,7 +211,7 @@ impl Batcher {
             if !environment.mempool.contains(&batch.id()) {
                 (environment.execution).add_screened_bids(batch.id(), screened.kept_bids);
             }
-            self.publish_batch(environment, position, &group, batch);
+            self.publish_batch(environment, Some(position), &group, batch);
         }
     }
 
@@ -227,6 +230,9 @@ impl Batcher {
             (self.unlogged_ids.drain(..)).for_each(|id| self.omission_log.push(id));
         }
         self.omission_log.flush_omissions(environment.context);
+        self.certifier.announce_batches(environment);
+        let find_batch = |id: &Digest| self.stored_submissions.get(id).copied();
+        (environment.mempool).supersede_batches(&environment.close, find_batch);
     }
 
     fn take_due_groups(&mut self, environment: &mut Environment) {

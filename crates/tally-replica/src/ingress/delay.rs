@@ -41,6 +41,11 @@ impl DelayCertifier {
         self.measurements.get(&context.node).cloned()
     }
 
+    /// Returns whether this node's own receipts are slow.
+    pub fn has_delay(&self, context: &Context) -> bool {
+        self.measurements.contains_key(&context.node)
+    }
+
     /// Takes the `measurement` in a heartbeat of `peer`.
     pub fn handle_measurement(
         &mut self,

@@ -5,9 +5,11 @@
 
 mod admission;
 mod batcher;
+mod certifier;
 mod delay;
 mod duplicates;
 mod queue;
+mod readmission;
 mod screening;
 mod service;
 mod startup;
@@ -15,20 +17,21 @@ mod startup;
 mod tests;
 mod uncounted;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
+use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState, decode_base64};
 use tally_protocol::{
-    Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId, NodeSet, Reason,
-    Refusal, RoundId, Signed, Submission, VerifiedRound,
+    Answer, Answers, ArrivalCertificate, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId,
+    NodeSet, Reason, Refusal, RoundId, Signature, Signed, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
 use self::batcher::Batcher;
 use self::delay::DelayCertifier;
 use self::queue::Admitted;
+use self::readmission::Readmission;
 use self::screening::Omission;
 pub(crate) use self::screening::Screened;
 use self::service::Service;
@@ -44,6 +47,9 @@ use crate::refusal::{Cause, Refuser, get_absence_reason};
 use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{Action, Authentication, Batch, BatchId, Request, RequestId};
+
+/// This close to the deadline and in a backlog, a request is answered as soon as its submission gets its arrival certificate.
+const EARLY_ANSWER_PERIOD: Duration = Duration::from_secs(5);
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
@@ -81,17 +87,22 @@ struct Waiter {
     batch: Option<BatchId>,
     /// See [`OutcomesRequest::entry_node`](tally_protocol::api::OutcomesRequest::entry_node).
     entry_node: Option<NodeId>,
+    /// Whether the request has a wait. The answers to the earlier parts of an upload, which have none, are dropped.
+    has_wait: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Ingress {
     admission: Admission,
     batcher: Batcher,
+    readmission: Readmission,
     pub uncounted: UncountedItems,
     pub service: Service,
     pub delay_certifier: DelayCertifier,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
+    /// The requests that are answered once their submissions have arrival certificates.
+    early_answers: HashMap<Digest, RequestId>,
     /// What the waiters have last been checked against, besides receipts.
     completeness: [bool; 4],
     was_admitting: bool,
@@ -108,6 +119,18 @@ impl Ingress {
     /// Screens and publishes the admitted submissions that are due.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
         self.batcher.publish_batches(environment);
+        self.readmission.send_certificates(environment);
+    }
+
+    /// Takes the `signature` of `peer` on this node's announcement with the Merkle `root`.
+    pub fn handle_arrival_signature(
+        &mut self,
+        context: &Context,
+        peer: NodeId,
+        root: &Digest,
+        signature: Signature,
+    ) {
+        (self.batcher.certifier).handle_signature(context, peer, root, signature);
     }
 
     pub fn handle_screened(&mut self, environment: &mut Environment, screened: Screened) {
@@ -120,6 +143,9 @@ impl Ingress {
             true => Duration::ZERO,
             false => request.max_wait,
         };
+        let may_answer_early = (request.reports_lag
+            || !matches!(request.request, Request::Submit(_)))
+            && environment.close.admission_time_left() < EARLY_ANSWER_PERIOD;
         let (id, authentication, request) = (request.id, request.authentication, request.request);
         let (round, kind, ids) = request.get_subject();
         let (submission_id, batch, entry_node) = match &request {
@@ -129,6 +155,21 @@ impl Ingress {
         if let Some(id) = submission_id.filter(|id| self.batcher.take_lost(environment.mempool, id))
         {
             self.admission.remove_submission(&id);
+        }
+        if let Request::Query { query, .. } = &request
+            && let Some(Ok(certificate)) = query
+                .arrival
+                .as_deref()
+                .map(decode_base64::<ArrivalCertificate>)
+            && submission_id == Some(certificate.arrival.submission)
+            && environment.close.is_readmitting(kind)
+            && (self
+                .batcher
+                .find_batch(environment.mempool, &certificate.arrival.submission))
+            .is_none()
+        {
+            self.readmission
+                .add_certificate(environment.context, &certificate);
         }
         let waiter = Waiter {
             kind,
@@ -141,6 +182,7 @@ impl Ingress {
                 digest,
             }),
             entry_node,
+            has_wait: !max_wait.is_zero(),
         };
         let response = self.start_request(environment, request, authentication, round, &waiter);
         let Some(id) = id else { return };
@@ -150,6 +192,8 @@ impl Ingress {
         };
         if let Some(response) = response.transpose() {
             (environment.context).push_action(Action::Respond(id, response));
+        } else if let Some(submission_id) = submission_id.filter(|_| may_answer_early) {
+            self.early_answers.insert(submission_id, id);
         }
     }
 
@@ -203,7 +247,14 @@ impl Ingress {
             mempool.availability.is_ordered(&id)
                 || holder_count >= context.committee().blocking_minority()
         };
-        let state = if waiter.ids.iter().all(is_executed) || batch.is_some_and(is_replicated) {
+        let certificate = (self.readmission).find_certificate(waiter.kind, &submission_id);
+        let certified_batch = certificate.map(|certificate| BatchId {
+            kind: Some(waiter.kind),
+            digest: certificate.arrival.batch,
+        });
+        let state = if waiter.ids.iter().all(is_executed)
+            || batch.into_iter().chain(certified_batch).any(is_replicated)
+        {
             StorageState::Replicated
         } else if batch.is_some() {
             StorageState::Stored
@@ -215,7 +266,8 @@ impl Ingress {
         Some(Storage {
             state,
             batch: batch.map(|id| id.digest),
-            is_admitting: environment.close.is_admitting(waiter.kind),
+            is_admitting: environment.close.is_admitting(waiter.kind)
+                || certificate.is_some() && environment.close.is_readmitting(waiter.kind),
             has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold()
                 && !environment.peers.is_isolated(context),
             is_lagging: environment.is_lagging(),
@@ -356,7 +408,11 @@ impl Ingress {
         let (carrier, submission) = (admitted.carrier, &admitted.submission);
         let is_in_flight = self.admission.contains(&submission.id())
             || self.batcher.find_batch(mempool, &submission.id()).is_some();
-        if !close.is_admitting(submission.header().kind) {
+        let kind = submission.header().kind;
+        let certificate = (self.readmission.find_certificate(kind, &submission.id()))
+            .filter(|_| !close.is_admitting(kind) && close.is_readmitting(kind) && !is_in_flight)
+            .cloned();
+        if !close.is_admitting(kind) && certificate.is_none() {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
             return if is_in_flight {
@@ -366,7 +422,7 @@ impl Ingress {
             };
         }
         if !is_in_flight {
-            if !close.is_clock_confirmed {
+            if !close.is_clock_confirmed && certificate.is_none() {
                 self.uncounted.add_declined(&submission.header().item_ids);
                 return Err(create_unconfirmed_error());
             }
@@ -378,7 +434,7 @@ impl Ingress {
                     || self.batcher.get_omission(id).is_some()
             });
             (self.admission).check_quota(context, lane_count, carrier, refused_count)?;
-            if !mempool.has_spare_quota(context, context.node, Some(submission.header().kind)) {
+            if !mempool.has_spare_quota(context, context.node, Some(kind)) {
                 let message = "this node has published most of its max_origin_bytes in this round";
                 return Err(ApiError::new(ErrorCode::Overloaded, message));
             }
@@ -391,8 +447,17 @@ impl Ingress {
             (self.batcher).check_penalty(carrier, close.admission_time_left())?;
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
-        if self.admission.admit(&admitted, claim_size) {
-            self.batcher.push_submission(environment, admitted);
+        match (self.admission.admit(&admitted, claim_size), certificate) {
+            (false, _) => {}
+            (true, None) => self.batcher.push_submission(environment, admitted),
+            // Peers check the batch's id against the certificate, so it is published alone and whole.
+            (true, Some(certificate)) => {
+                let batch = Batch::from_submissions(kind, vec![admitted.submission.clone()]);
+                let batch = mempool.assign_origin(context, batch);
+                mempool.readmit_batch(context, batch.id());
+                self.readmission.add_batch(&batch, certificate);
+                (self.batcher).publish_batch(environment, None, &[admitted], batch);
+            }
         }
         Ok(())
     }
@@ -416,6 +481,12 @@ impl Ingress {
                 waiter.resolve(environment, &self.uncounted, &self.batcher)
             }));
         }
+        for submission_id in self.batcher.certifier.take_certified() {
+            // Without a backlog the verdict follows at once, and the answer would only cost a request.
+            let id = (self.early_answers.remove(&submission_id))
+                .filter(|_| self.delay_certifier.has_delay(environment.context));
+            finished.extend(id.and_then(|id| self.waiters.remove_entry(&id)));
+        }
         // A client that waits should upload after an extension, and once its entry node or every holder
         // of its batch is silent. It should use another node once this one is isolated.
         let (is_admitting, live) = (
@@ -427,7 +498,9 @@ impl Ingress {
         let is_isolated = environment.peers.is_isolated(environment.context);
         let has_become_isolated =
             !std::mem::replace(&mut self.was_isolated, is_isolated) && is_isolated;
-        if is_reopened || has_become_isolated || is_admitting && !lost_peers.is_empty() {
+        let can_admit =
+            (environment.close.kind).is_some_and(|kind| environment.close.is_readmitting(kind));
+        if is_reopened || has_become_isolated || can_admit && !lost_peers.is_empty() {
             let is_stranded = |batch: BatchId| environment.mempool.is_stranded(&batch, live);
             let waiters = std::mem::take(&mut self.waiters).into_iter();
             let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {
@@ -455,7 +528,16 @@ impl Ingress {
 
     pub fn cancel_request(&mut self, id: RequestId) {
         if let Some(waiter) = self.waiters.remove(&id) {
-            self.deadlines.remove(&(waiter.deadline, id));
+            self.remove_indices(id, &waiter);
+        }
+    }
+
+    fn remove_indices(&mut self, id: RequestId, waiter: &Waiter) {
+        self.deadlines.remove(&(waiter.deadline, id));
+        if let Some(submission_id) = &waiter.submission_id
+            && self.early_answers.get(submission_id) == Some(&id)
+        {
+            self.early_answers.remove(submission_id);
         }
     }
 
@@ -467,14 +549,14 @@ impl Ingress {
     }
 
     fn respond(&mut self, environment: &mut Environment, id: RequestId, waiter: &Waiter) {
-        self.deadlines.remove(&(waiter.deadline, id));
+        self.remove_indices(id, waiter);
         let answers = self.get_answers(environment, waiter);
         environment
             .context
             .push_action(Action::Respond(id, Ok(answers)));
     }
 
-    fn get_answers(&self, environment: &mut Environment, waiter: &Waiter) -> Answers {
+    fn get_answers(&mut self, environment: &mut Environment, waiter: &Waiter) -> Answers {
         let (is_ready, is_complete) = (
             environment.is_ready,
             is_complete(environment, &self.uncounted, waiter.kind),
@@ -527,8 +609,12 @@ impl Ingress {
             .collect();
         let storage =
             storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown));
+        let submission_id = (waiter.submission_id).filter(|_| storage.is_some() && waiter.has_wait);
         Answers {
             storage,
+            arrivals: submission_id.map_or_else(Vec::new, |id| {
+                self.batcher.certifier.take_certificates(context, &id)
+            }),
             delay: (storage.filter(|_| !peers.is_isolated(context)))
                 .and_then(|_| self.delay_certifier.get_certificate(context)),
             ..create_refuser(context, context.round, waiter.kind).sign_answers(items)

@@ -1,5 +1,7 @@
 //! What an entry node publishes, and when.
 
+mod arrivals;
+
 use rand_core::SeedableRng;
 use tally_crypto::bid::{encrypt_bid, forge_bid};
 use tally_crypto::threshold::TransportSecret;
@@ -195,6 +197,7 @@ impl EntryNode {
             submission: Some(submission.id()),
             batch: batch.map(|id| id.digest),
             entry_node,
+            arrival: None,
         };
         self.send_request(
             Request::Query {

@@ -19,7 +19,7 @@ use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::peers::{OwnState, Peers};
-use crate::{Batch, BatchId, Event, Message, Now, StoredState};
+use crate::{ArrivalMessage, Batch, BatchId, Event, Message, Now, StoredState};
 
 /// The number of stored records that one job reads at a start.
 const RECORDS_PER_JOB: usize = 16;
@@ -142,6 +142,12 @@ impl Log {
             }
             Message::Offer(offer) => {
                 mempool.handle_offer(context, &get_view(context), peer, &offer)
+            }
+            Message::Arrival(ArrivalMessage::Announce(announcement)) => {
+                mempool.sign_announcement(context, &get_view(context), peer, announcement)
+            }
+            Message::Arrival(ArrivalMessage::Readmit(batches)) => {
+                mempool.handle_readmissions(context, &get_view(context), peer, &batches)
             }
             Message::Fetch { ids, with_hints } => {
                 mempool.handle_fetch(context, peer, &ids, with_hints)

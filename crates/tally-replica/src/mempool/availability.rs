@@ -26,6 +26,8 @@ struct Unordered {
     origin: Option<NodeId>,
     /// Whether an earlier run found the announcement in time.
     was_timely: bool,
+    /// Whether only an arrival certificate makes it timely.
+    is_readmitted: bool,
     /// The owner of a batch that has arrived and was not stored.
     owner: Option<Owner>,
     certificate: PartialCertificate,
@@ -40,7 +42,8 @@ impl Unordered {
     }
 
     fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
-        view.is_timely(id, self.announced_at) || self.was_timely && view.is_collecting(id)
+        view.is_timely(id, self.announced_at)
+            || (self.was_timely || self.is_readmitted) && view.is_collecting(id)
     }
 }
 
@@ -92,6 +95,16 @@ impl Availability {
     pub(super) fn restore_timely(&mut self, origin: NodeId, id: BatchId) {
         let entry = self.unordered.entry(id).or_default();
         (entry.origin, entry.was_timely) = (Some(origin), true);
+    }
+
+    /// Notes that `origin` has published `id` with the arrival certificate of its submission.
+    pub(super) fn mark_readmitted(&mut self, origin: NodeId, id: BatchId) {
+        let entry = self.unordered.entry(id).or_default();
+        (entry.origin, entry.is_readmitted) = (Some(origin), true);
+    }
+
+    pub(super) fn is_readmitted(&self, id: &BatchId) -> bool {
+        (self.unordered.get(id)).is_some_and(|entry| entry.is_readmitted)
     }
 
     /// Notes that `origin` has announced `id` before acknowledging it, and returns whether `id` is new.
@@ -199,12 +212,17 @@ impl Availability {
         is_empty
     }
 
-    /// Returns whether a batch of `kind` is stored or acknowledged, not ordered, and not abandoned.
-    pub(super) fn has_unordered(&self, kind: ItemKind, abandoned: NodeSet) -> bool {
+    /// Returns whether a batch of `kind` is stored or acknowledged, and is not ordered, abandoned or superseded.
+    pub(super) fn has_unordered(
+        &self,
+        kind: ItemKind,
+        abandoned: NodeSet,
+        is_superseded: impl Fn(&BatchId) -> bool,
+    ) -> bool {
         let (kind, digest) = (Some(kind), Digest([0; 32]));
         (self.unordered.range(BatchId { kind, digest }..))
             .take_while(|(id, _)| id.kind == kind)
-            .any(|(_, entry)| !entry.is_abandoned(abandoned))
+            .any(|(id, entry)| !entry.is_abandoned(abandoned) && !is_superseded(id))
     }
 
     /// Returns whether only the `abandoned` peers have acknowledged or announced batch `id`.

@@ -53,7 +53,7 @@ impl CertificateLog {
             .saturating_add(WRITE_INTERVAL);
         if !view
             .kind
-            .is_some_and(|kind| availability.has_unordered(kind, Default::default()))
+            .is_some_and(|kind| availability.has_unordered(kind, Default::default(), |_| false))
             || !context.poll_deadline(Timer::CertificateWrite, write_time)
         {
             return;

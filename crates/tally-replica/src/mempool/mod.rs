@@ -25,6 +25,7 @@
 //! | `announcements` | Which missing batches stay in time across a restart |
 //! | `certificate_log` | Which weak certificates outlast a restart |
 //! | `quota` | How much one peer can make this node store |
+//! | `witness` | Which announced submissions this node has signed for, and still lacks |
 
 mod acknowledger;
 mod announcements;
@@ -44,6 +45,7 @@ mod storing;
 #[cfg(test)]
 mod tests;
 mod window;
+mod witness;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -64,6 +66,7 @@ use self::quota::{Account, Owner, Quotas, has_carrier_signature};
 pub(crate) use self::relay::Relay;
 use self::store::Store;
 use self::storing::{StoreReason, StoreRule};
+use self::witness::Witness;
 use crate::clock::find_nth_highest;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -100,6 +103,7 @@ pub(crate) struct Mempool {
     credit_enforcer: CreditEnforcer,
     quotas: Quotas,
     fetcher: Fetcher,
+    witness: Witness,
 }
 
 impl Mempool {
@@ -148,6 +152,7 @@ impl Mempool {
             self.quotas.release(&id);
         }
         self.acknowledger.close(kind);
+        self.witness.close(kind);
     }
 
     /// When this node last synced an unordered batch of submissions that was in time.
@@ -175,12 +180,15 @@ impl Mempool {
     /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet. One that
     /// only the `abandoned` peers have does not count.
     pub fn has_unordered(&self, kind: ItemKind, abandoned: NodeSet) -> bool {
-        self.availability.has_unordered(kind, abandoned) || self.dropped_kind == Some(kind)
+        let is_superseded = |id: &BatchId| self.witness.is_superseded(id);
+        (self.availability).has_unordered(kind, abandoned, is_superseded)
+            || self.witness.is_awaiting(Some(kind), abandoned)
+            || self.dropped_kind == Some(kind)
     }
 
     /// Returns whether a timely batch of submissions is still in transit: from one of the `senders`
     /// to this node, or from this node to the `steady` peers that it needs for a weak certificate.
-    /// One that only the `abandoned` peers have is not.
+    /// One that only the `abandoned` peers have is not. A submission that this node has signed for is too.
     pub fn is_awaiting_batch(
         &self,
         context: &Context,
@@ -189,6 +197,9 @@ impl Mempool {
         steady: NodeSet,
         abandoned: NodeSet,
     ) -> bool {
+        if !view.is_cut_off && self.witness.is_awaiting(view.kind, abandoned) {
+            return true;
+        }
         let weak_quorum = context.committee().weak_quorum();
         // This node's own acknowledgement follows only the sync of a batch that has just arrived.
         let steady = steady.union(context.node.into());
@@ -196,6 +207,7 @@ impl Mempool {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
                 false if self.availability.is_abandoned(id, abandoned) => false,
+                false if self.witness.is_superseded(id) => false,
                 // An id has no holder after a restart, or while its origin waits for a sync.
                 false => holders.is_empty() || !holders.intersection(senders).is_empty(),
             }
@@ -362,6 +374,7 @@ impl Mempool {
         }
         self.quotas.charge_owner(context, &batch);
         self.required.remove(&id);
+        self.witness.remove_batch(&id);
         self.fetcher.remove_batch(&id);
         self.store.write_batch(context, batch);
     }
@@ -372,7 +385,10 @@ impl Mempool {
         let id = synced.id();
         if id.kind.is_some() && self.availability.is_timely(view, &id) {
             self.last_timely_sync = context.now.monotonic;
-            if let Some(origin) = self.availability.get_origin(&id) {
+            // Readmissions of one faulty origin's submissions must not renew the drain's cap.
+            if let Some(origin) = self.availability.get_origin(&id)
+                && !self.availability.is_readmitted(&id)
+            {
                 self.last_deliveries.insert(origin, context.now.monotonic);
             }
         }
@@ -589,6 +605,7 @@ impl Mempool {
         ids.retain(|id| {
             self.quotas.release(id);
             self.acknowledger.remove(id);
+            self.witness.remove_batch(id);
             self.availability.mark_ordered(*id)
         });
         self.last_block_item_count =

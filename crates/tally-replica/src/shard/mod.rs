@@ -27,7 +27,7 @@ use crate::job_output::ShardOutput;
 use crate::log::{Log, Position};
 use crate::seam::{CloseReport, FinalDeadline, Outage, RoundState, ShardStatus, Stage};
 use crate::summary::Summarizer;
-use crate::{AcceptedItems, Batch, BatchId, Message, StoredState, UptimeReport};
+use crate::{AcceptedItems, ArrivalMessage, Batch, BatchId, Message, StoredState, UptimeReport};
 
 pub(crate) struct Shard {
     /// The ends of the earlier rounds, oldest first.
@@ -195,6 +195,9 @@ impl Shard {
             Message::GetOutcomes(indices) => execution.exporter.handle_request(peer, indices),
             Message::Outcomes { start, blocks } => {
                 (execution.importer).handle_reply(context, peer, start, blocks)
+            }
+            Message::Arrival(ArrivalMessage::Signature(root, signature)) => {
+                (self.ingress).handle_arrival_signature(context, peer, &root, signature)
             }
             Message::Downtime(report) => self.close.add_downtime_report(context, peer, report),
             message => return Some(message),

@@ -31,6 +31,7 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
 const MAX_LISTEN_DELAY: Duration = Duration::from_millis(600);
 
 /// A part of a response.
+#[expect(clippy::large_enum_variant, reason = "most values are responses")]
 pub(crate) enum Output {
     Acknowledgement,
     /// A heartbeat, and the time until the end of its stream.
@@ -38,6 +39,7 @@ pub(crate) enum Output {
     Response(Response),
 }
 
+#[expect(clippy::large_enum_variant, reason = "most values are responses")]
 enum Work {
     Handshake(Handshake),
     Request(RequestId),

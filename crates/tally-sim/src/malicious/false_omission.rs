@@ -53,7 +53,7 @@ impl Behaviour for FalseOmission {
                 scope,
             })),
             storage: None,
-            delay: None,
+            ..Default::default()
         })
     }
 }

@@ -38,7 +38,7 @@ impl Behaviour for FalseRefusal {
             items,
             refusal: Some(context.sign(Refusal { round, scope })),
             storage: None,
-            delay: None,
+            ..Default::default()
         })
     }
 }

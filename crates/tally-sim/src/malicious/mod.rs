@@ -6,6 +6,7 @@ mod bad_dealing;
 mod bad_decryption_share;
 mod bad_repair;
 mod censoring_leader;
+mod certifying_censor;
 mod context;
 mod delayed_close;
 mod early_seal;
@@ -166,6 +167,11 @@ define_behaviours! {
         private_decryption::PrivateDecryption,
         /// Refuses repairs, and denies its key share from the start.
         private_decryption::ConcealedShare,
+    ]
+    /// The behaviours that concern arrival certificates.
+    ARRIVALS = [
+        /// Gives clients true arrival certificates, and withholds their submissions.
+        certifying_censor::CertifyingCensor,
     ]
     /// The behaviours that take effect only in a round with combiners.
     COMBINERS = [

@@ -2,6 +2,7 @@
 //! specific to its scenario.
 
 mod amendments;
+mod arrivals;
 mod clocks;
 mod close;
 mod collusion;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Seal, Shares};
-use tally_sim::{Fault, FaultEnd, Promise, RoundPlan, Scenario, select_nodes};
+use tally_sim::{Fault, FaultEnd, RoundPlan, Scenario, select_nodes};
 
 use crate::parallel::run_cases;
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
@@ -125,12 +125,16 @@ fn drain_waits_for_the_backlog_of_one_origin() {
     );
 }
 
-/// Node 4 stops with batches that it has announced and sent to nobody, while the others' backlog needs
-/// over ten grace periods.
+/// Node 4 stops with batches that it has announced and that no client can upload again, while the
+/// others' backlog needs over ten grace periods.
 #[test]
 fn backlog_does_not_prolong_the_wait_for_a_stopped_node() {
     let mut scenario = add_carriers(Scenario::new(5, 4, 3), 8, 2_000);
     scenario.grace_ms = 1_000;
+    scenario.malicious = vec![(
+        tally_protocol::NodeId(4),
+        tally_sim::MaliciousBehaviour::TrickledBatches,
+    )];
     let links = Fault::LimitedBandwidth {
         nodes: scenario.nodes(),
         bytes_per_second: 26_000,
@@ -146,13 +150,13 @@ fn backlog_does_not_prolong_the_wait_for_a_stopped_node() {
             Fault::BulkPartition(select_nodes([4])),
         )
         .with_outage(
-            Close.offset_by(0),
+            Close.offset_by(300),
             [(select_nodes([4]), Shares.offset_by(0))],
         );
     let report = run_to_result(&scenario);
     let drain_time = Duration::from_millis(get_interval_ms(&report, Close, Shares) as u64);
     let backlog_time = report.max_replication_delay;
-    assert!(report.counted_bid_count < report.admitted_bid_count);
+    assert!(report.malicious_action_count > 0);
     assert!(backlog_time > Duration::from_secs(10), "{backlog_time:?}");
     assert!(
         drain_time < backlog_time + Duration::from_secs(3),
@@ -348,8 +352,7 @@ fn links_that_pass_only_small_messages_lose_no_bid() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nodes with stalled bulk connections certify a delay")]
-fn known_issue_undetected_bulk_stall_keeps_clients() {
+fn undetected_bulk_stall_loses_no_bid() {
     for seed in 0..16 {
         let stall = Fault::BulkPartition(select_nodes(1..=4));
         let scenario = add_carriers(Scenario::new(seed, 12, 8), 3, 6_000).with_fault(
@@ -357,10 +360,7 @@ fn known_issue_undetected_bulk_stall_keeps_clients() {
             end_at(Result),
             stall,
         );
-        if let Err(violation) = scenario.run() {
-            assert_eq!(violation.promise, Promise::P7, "{violation}");
-            panic!("known issue: nodes with stalled bulk connections certify a delay");
-        }
+        crate::run_scenario(&scenario);
     }
 }
 

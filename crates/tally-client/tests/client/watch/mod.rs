@@ -20,6 +20,7 @@ const STEP: Duration = ms(50);
 const CLOSE: Duration = ms(CLOSE_TIME.0);
 
 /// What a node has sent so far in reply to a request.
+#[expect(clippy::large_enum_variant, reason = "a test has few replies")]
 enum Reply {
     Nothing,
     Bytes(usize),

@@ -1,0 +1,84 @@
+//! What arrival certificates change near the deadline, in the committee model. All times are simulated.
+
+use std::time::Duration;
+
+use tally_protocol::NodeId;
+
+use crate::model::{Fault, Run, Scenario, ms};
+
+const CARRIER_COUNT: usize = 60;
+const BID_COUNT: usize = 20;
+const CLOSE: Duration = ms(10_000);
+
+/// Returns carriers that each send two submissions within 200 ms, from `time_left` before the close on.
+/// One more has waited for `commit_delay` by then.
+fn create_burst(time_left: Duration, commit_delay: Duration) -> Scenario {
+    let mut scenario = Scenario::new(CARRIER_COUNT as u32, ms(200));
+    (scenario.start_times.iter_mut()).for_each(|time| *time += CLOSE - time_left);
+    scenario.start_times.insert(0, ms(0));
+    (scenario.is_client_shared, scenario.bid_count) = (false, BID_COUNT);
+    (scenario.close, scenario.options.deadline) = (CLOSE, Some(CLOSE));
+    scenario.commit_delay = commit_delay;
+    scenario
+}
+
+#[track_caller]
+fn assert_all_counted(run: &Run, case: impl std::fmt::Debug) {
+    let expected = (CARRIER_COUNT + 1) * BID_COUNT;
+    assert_eq!(run.count_items(None), expected, "{case:?}");
+}
+
+#[test]
+fn bid_survives_a_node_that_stops_with_it_just_before_or_after_the_deadline() {
+    for fault in [Fault::Killed, Fault::Paused] {
+        for fault_at in [CLOSE - ms(50), CLOSE + ms(1_000)] {
+            for commit_delay in [ms(300), ms(12_000)] {
+                let mut scenario = create_burst(ms(1_000), commit_delay);
+                scenario.backlog = ms(5_000);
+                let run = scenario.with_fault(fault, 7, fault_at).run();
+                assert_all_counted(&run, (fault, fault_at, commit_delay));
+                assert!(run.get_upload_count() > run.reports.len());
+            }
+        }
+    }
+}
+
+#[test]
+fn certified_bids_of_killed_nodes_leave_the_last_seconds_of_an_overload_to_other_uploads() {
+    let mut scenario = create_burst(ms(3_000), ms(12_000));
+    scenario.backlog = ms(5_000);
+    let run = (scenario.with_fault(Fault::Killed, 5, CLOSE - ms(2_000))).run();
+    assert_all_counted(&run, ());
+    let copies = Vec::from_iter(run.reports.iter().flat_map(|report| &report.uploads[1..]));
+    assert!(copies.len() > 10, "{}", copies.len());
+    assert!(copies.iter().all(|upload| upload.sent_after > ms(2_800)));
+}
+
+#[test]
+fn one_censor_makes_no_bid_late_in_the_last_seconds_of_an_overload() {
+    for signer_count in [0, 7, 13, 14] {
+        for time_left in [ms(4_000), ms(2_000)] {
+            let mut scenario = create_burst(time_left, ms(12_000));
+            scenario.options.first_node = Some(NodeId(1));
+            let fault = Fault::CensoringCertified(signer_count);
+            let run = scenario.with_fault(fault, 1, ms(1_000)).run();
+            assert_all_counted(&run, (signer_count, time_left));
+        }
+    }
+}
+
+#[test]
+fn six_censors_make_no_certified_bid_of_the_last_second_late() {
+    let mut scenario = create_burst(ms(700), ms(300));
+    scenario.options.first_node = Some(NodeId(1));
+    let run = (scenario.with_fault(Fault::CensoringCertified(14), 6, ms(1_000))).run();
+    assert_all_counted(&run, ());
+}
+
+#[test]
+fn slow_certificate_causes_no_question_in_an_overload() {
+    let mut scenario = create_burst(ms(2_500), ms(12_000));
+    scenario.arrival_delay = ms(1_200);
+    let count = scenario.run().timely_request_count;
+    assert!(count <= 3 * CARRIER_COUNT + 20, "{count}");
+}
