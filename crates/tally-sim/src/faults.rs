@@ -147,7 +147,7 @@ impl Simulation<'_> {
     }
 
     /// A slow sync counts until it ends, which can be after its fault. A shard's host that lacks the open
-    /// round counts as down.
+    /// round counts as cut off.
     pub(crate) fn report_active_faults(&mut self) {
         for log in self.scenario.list_logs() {
             let hosts = self
@@ -159,10 +159,11 @@ impl Simulation<'_> {
             let absent_hosts = hosts
                 .clone()
                 .filter(|host| host.replica.is_none() && round.is_some());
-            let absence = Fault::crash(absent_hosts.map(|host| host.id.node).collect());
+            let absences =
+                Vec::from_iter(absent_hosts.map(|host| Fault::Partition(host.id.node.into())));
             let slow_syncs = hosts.flat_map(|host| &host.slow_syncs).flatten();
             let active = self.faults.iterate_for_log(self.scenario, log);
-            let faults: Vec<_> = active.chain(slow_syncs).chain([&absence]).collect();
+            let faults: Vec<_> = active.chain(slow_syncs).chain(&absences).collect();
             self.checker
                 .observe_faults(log, to_milliseconds(self.queue.now()), &faults);
         }

@@ -252,6 +252,9 @@ impl Simulation<'_> {
         id: RequestId,
         response: Result<Answers, ApiError>,
     ) -> Result<(), Violation> {
+        if let Some(round) = self.carriers.misrouted_requests.remove(&id) {
+            return self.check_misrouted_response(host, round, &response);
+        }
         let observed = ObservedNode::new(&self.hosts, host, self.now());
         self.checker.observe_response(observed, id, &response)?;
         let has_certificate = response

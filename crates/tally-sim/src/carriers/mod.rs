@@ -6,11 +6,13 @@
 //! | [`driver`] | Polls the state machines, and gives them their responses and timeouts. |
 //! | [`connections`] | Carries requests and responses, after a handshake. |
 //! | [`api`] | A node's API thread, on which handshakes and requests cost processor time. |
+//! | [`misrouting`] | Gives some uploads also to the wrong shard. |
 //! | [`status`] | Answers status requests and long polls. |
 
 mod api;
 mod connections;
 mod driver;
+mod misrouting;
 mod status;
 
 use std::collections::BTreeMap;
@@ -114,6 +116,8 @@ pub(crate) struct Carriers {
     submissions: Vec<SentSubmission>,
     request_count: u64,
     requests: BTreeMap<RequestId, PendingRequest>,
+    /// The requests that no client has sent, with their rounds.
+    misrouted_requests: BTreeMap<RequestId, RoundId>,
     apis: BTreeMap<MachineId, Api>,
 }
 
@@ -270,6 +274,9 @@ impl Simulation<'_> {
         };
         let now = self.now();
         let log = LogId::select(&first.header().carrier, round.shard_count());
+        if log != LogId::Control && round.authenticate(first).is_ok() {
+            self.misroute_submission(log, first);
+        }
         let is_faulty = self.scenario.rounds[round_index].has_faulty_carriers;
         let is_pinned =
             is_faulty && round.authenticate(first).is_ok() && self.random.random_bool(0.4);

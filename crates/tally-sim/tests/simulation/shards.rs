@@ -88,6 +88,7 @@ fn four_shards_of_21_firms_close_within_a_second_of_the_expiry() {
     );
     assert!(report.claim_count > 0 && report.refusal_counts[&Reason::Late] > 0);
     assert_eq!(report.guaranteed_bid_count, report.counted_bid_count);
+    assert!(report.case_counts["other_shard_refuses_the_carrier"] > 0);
 }
 
 #[test]
