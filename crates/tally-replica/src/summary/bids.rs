@@ -31,7 +31,7 @@ fn get_total(summary: &Summary, lane: LaneIndex, size: usize) -> Option<&[u8]> {
 
 /// Summarizes `bids`. `draft` is this shard's summary of fewer bids, which supplies the totals of the
 /// lanes that have accepted none since.
-pub(super) fn summarize_bids(
+pub(crate) fn summarize_bids(
     round: &VerifiedRound,
     bids: &AcceptedBids,
     draft: Option<&Summary>,

@@ -54,7 +54,7 @@ impl ClaimPart {
 }
 
 /// Summarizes the `parts` of a shard whose plan has `batch_digest`.
-pub(super) fn summarize_claims(batch_digest: Digest, mut parts: Vec<ClaimPart>) -> Summary {
+pub(crate) fn summarize_claims(batch_digest: Digest, mut parts: Vec<ClaimPart>) -> Summary {
     parts.insert(0, ClaimPart::Batches(batch_digest));
     let encode_part = |part: ClaimPart| Bytes::from(encode(&part));
     Summary::new(

@@ -3,6 +3,8 @@
 //! `cargo test --release -p tally-replica --lib measure_ -- --ignored --nocapture --test-threads 1`
 //! prints CPU times, which it reads from Linux's `/proc`.
 
+mod summaries;
+
 use std::hint::black_box;
 use std::path::Path;
 
@@ -11,8 +13,8 @@ use rand_core::{Rng, SeedableRng};
 use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidInput, encrypt_bid, verify_bids};
 use tally_protocol::{
-    Carrier, CarrierIndex, Declarations, ItemId, Lane, LaneIndex, LaneResult, LaneSet, Manifest,
-    Outcome, PublicKey, Ranking, ResultSummary,
+    Carrier, CarrierIndex, ItemId, Lane, LaneIndex, LaneResult, LaneSet, Manifest, Outcome,
+    PublicKey, ResultSummary, RoundKeys,
 };
 
 use super::totals::Location;
@@ -72,17 +74,23 @@ fn list_slots(carrier: u32) -> impl Iterator<Item = (LaneIndex, CarrierIndex)> +
         .map(move |number| (LaneIndex(select_lane(number)), CarrierIndex(carrier)))
 }
 
-fn create_round(node: &Harness, rng: &mut ChaCha8Rng) -> Arc<VerifiedRound> {
+fn create_round(
+    node: &Harness,
+    rng: &mut ChaCha8Rng,
+    modify: impl FnOnce(&mut Manifest, &mut RoundKeys),
+) -> Arc<VerifiedRound> {
     let mut round = node.create_round().certified().clone();
     let create_carrier = |index| Carrier {
         id: format!("C{index}"),
         public_key: PublicKey(draw_bytes(rng)),
     };
-    round.manifest = Arc::new(Manifest {
+    let mut manifest = Manifest {
         lanes: vec![Lane::default(); LANE_COUNT as usize],
         carriers: (0..CARRIER_COUNT).map(create_carrier).collect(),
         ..(*round.manifest).clone()
-    });
+    };
+    modify(&mut manifest, &mut round.keys.statement);
+    round.manifest = manifest.into();
     round.keys.statement.manifest = time_step("manifest digest", || round.manifest.get_digest());
     for (signer, signature) in &mut round.keys.signatures {
         *signature = node.sign(signer.0, round.keys.statement.clone()).signature;
@@ -118,11 +126,22 @@ fn create_result() -> Arc<PublishedResult> {
     })
 }
 
-/// Executes an item of `kind` for every slot.
+fn start_execution(context: &mut Context, round: &Arc<VerifiedRound>) -> Execution {
+    let (mut execution, restored) = (
+        Execution::default(),
+        restore::restore_execution(round.clone(), &[], &()),
+    );
+    let output = ExecutionOutput::Restored(restored.into());
+    execution.handle_output(context, &mut Mempool::default(), output);
+    execution
+}
+
+/// Executes an item of `kind` for every slot of about the first `carrier_count` carriers.
 fn execute_items(
     execution: &mut Execution,
     context: &mut Context,
     kind: ItemKind,
+    carrier_count: u32,
     rng: &mut ChaCha8Rng,
 ) {
     let verifier = execution.verifier.clone().unwrap();
@@ -136,7 +155,7 @@ fn execute_items(
     };
     let verified = verify_bids(key, &[input], rng);
     let (start, mut step_times) = (read_cpu_ms(), Vec::new());
-    for first in (0..CARRIER_COUNT).step_by(CARRIERS_PER_BLOCK as usize) {
+    for first in (0..carrier_count).step_by(CARRIERS_PER_BLOCK as usize) {
         let create_batch = |carrier| {
             let id = Arc::new(BatchId {
                 kind: Some(kind),
@@ -185,7 +204,7 @@ fn execute_items(
         verifier.totals.try_apply_acceptances();
     }
     step_times.sort_by(f64::total_cmp);
-    let get_item_us = |ms: f64| ms * 1e3 / f64::from(ITEM_COUNT);
+    let get_item_us = |ms: f64| ms * 1e3 / f64::from(carrier_count * ITEMS_PER_CARRIER);
     println!(
         "{kind:?}: {:.2} µs an item of {:.2} with the workers' part; median step {:.0} ms, longest {:.0} ms",
         get_item_us(step_times.iter().sum()),
@@ -200,13 +219,11 @@ fn execute_items(
 fn measure_replica_steps() {
     let rng = &mut ChaCha8Rng::seed_from_u64(0);
     let mut node = Harness::new(Limits::default(), StoredState::default());
-    let (round, mut execution) = (create_round(&node, rng), Execution::default());
+    let round = create_round(&node, rng, |_, _| ());
     let context = &mut node.replica.context;
-    let restored = restore::restore_execution(round.clone(), &[], &());
-    let output = ExecutionOutput::Restored(restored.into());
-    execution.handle_output(context, &mut Mempool::default(), output);
+    let mut execution = start_execution(context, &round);
 
-    execute_items(&mut execution, context, ItemKind::Bid, rng);
+    execute_items(&mut execution, context, ItemKind::Bid, CARRIER_COUNT, rng);
     let get_bids = || execution.get_accepted_bids().unwrap();
     let bids = time_step("start of the closed set", get_bids);
     time_step("closed set, in a job", || bids.build_set(&round));
@@ -218,7 +235,7 @@ fn measure_replica_steps() {
         ClosedBids::new(round, result, outcomes.clone(), batches)
     });
 
-    execute_items(&mut execution, context, ItemKind::Claim, rng);
+    execute_items(&mut execution, context, ItemKind::Claim, CARRIER_COUNT, rng);
     time_step("256 receipts of different blocks", || {
         let indices = (0..256).map(|_| rng.next_u32() % (2 * ITEM_COUNT));
         Vec::from_iter(indices.map(|index| execution.get_receipt(index).unwrap()))
@@ -226,22 +243,4 @@ fn measure_replica_steps() {
     time_step("16,000 consecutive receipts", || {
         Vec::from_iter((0..16_000).map(|index| execution.get_receipt(index).unwrap()))
     });
-}
-
-/// One carrier in eight declares, so that a run is short.
-#[test]
-#[ignore = "a measurement"]
-fn measure_conclusion() {
-    let rng = &mut ChaCha8Rng::seed_from_u64(0);
-    let node = Harness::new(Limits::default(), StoredState::default());
-    let (round, result) = (create_round(&node, rng), create_result());
-    let slots = (0..CARRIER_COUNT / 8).flat_map(list_slots);
-    let point = round.certified().keys.statement.encryption_keys[0];
-    let answers = (slots.clone()).map(|(lane, carrier)| (lane, carrier, [point; 2]));
-    let blinding = Some(create_digest(1));
-    let declarations = time_step("draw", || {
-        Declarations::new(&result, blinding, slots, answers)
-    });
-    let ranking = time_step("sums", || Ranking::new(&round, &declarations));
-    time_step("digests", || ranking.summarize());
 }
