@@ -115,6 +115,13 @@ impl ShardSet {
         })
     }
 
+    /// Adds the `ciphertexts` that [`Self::new`] was not given, in a round with several shards.
+    #[must_use]
+    pub fn with_ciphertexts(mut self, ciphertexts: &MultisetHash) -> Self {
+        self.ciphertexts = self.ciphertexts.merge(ciphertexts);
+        self
+    }
+
     /// Returns the number of bids on `lane`, or 0 if the set has no such lane.
     pub fn get_bid_count(&self, lane: LaneIndex) -> u32 {
         (self.lanes.get(lane.0 as usize)).map_or(0, |lane| lane.bid_count)

@@ -73,6 +73,7 @@ pub use lane_set::{ClosedSetBuilder, LaneBids, LaneSet, ShardSet};
 pub use manifest::{
     AwardRule, BidderList, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
 };
+pub use multiset_hash::MultisetHash;
 pub use outcome::{
     Answer, Answers, Outcome, OutcomeRoot, Reason, Receipt, ReceiptError, Refusal, RefusalScope,
 };

@@ -12,7 +12,7 @@ const WORD_COUNT: usize = 1024;
 
 /// The sum of the expansions of some ciphertexts' lanes and digests.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct MultisetHash(Box<[u32; WORD_COUNT]>);
+pub struct MultisetHash(Box<[u32; WORD_COUNT]>);
 
 impl Default for MultisetHash {
     fn default() -> Self {
@@ -21,6 +21,7 @@ impl Default for MultisetHash {
 }
 
 impl MultisetHash {
+    /// Adds the `digests` of ciphertexts on `lane`.
     pub fn add_ciphertexts(&mut self, lane: LaneIndex, digests: &[Digest]) {
         let key = hash_derive_key_context("tally v5 ciphertext expansion");
         let mut expansion = [[0; 4]; WORD_COUNT];
@@ -32,6 +33,7 @@ impl MultisetHash {
         }
     }
 
+    /// Returns the hash of both multisets together.
     #[must_use]
     pub fn merge(mut self, other: &Self) -> Self {
         self.add_words(other.0.iter().copied());
@@ -44,7 +46,7 @@ impl MultisetHash {
         }
     }
 
-    pub fn get_digest(&self) -> Digest {
+    pub(crate) fn get_digest(&self) -> Digest {
         hash("tally v5 ciphertexts", self)
     }
 }

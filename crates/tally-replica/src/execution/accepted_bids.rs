@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_protocol::{ClosedSet, LaneIndex, ShardSet, VerifiedRound};
 
-use super::closed_set::{CiphertextDigests, build_shard_set};
+use super::closed_set::{CiphertextDigests, HashedPrefix, build_shard_set, extend_prefix};
 use super::outcome_list::OutcomeList;
 use super::{TotalError, Totals};
 use crate::BatchSource;
@@ -20,14 +20,22 @@ pub(crate) struct AcceptedBids {
 
 impl AcceptedBids {
     /// Returns this shard's contribution to the closed set.
-    pub fn build_shard_set(&self, round: &VerifiedRound) -> ShardSet {
-        build_shard_set(round, &self.outcomes, self.bid_count, &self.digests)
+    pub fn build_shard_set(&self, round: &VerifiedRound, prefix: &HashedPrefix) -> ShardSet {
+        build_shard_set(round, &self.outcomes, self.bid_count, &self.digests, prefix)
+    }
+
+    /// Extends `prefix` to all of these bids.
+    pub fn extend_prefix(&self, prefix: &HashedPrefix) -> HashedPrefix {
+        extend_prefix(&self.outcomes, self.bid_count, &self.digests, prefix)
     }
 }
 
 impl AcceptedSet for AcceptedBids {
     fn build_set(&self, round: &VerifiedRound) -> Option<ClosedSet> {
-        ClosedSet::merge(round, &[self.build_shard_set(round)])
+        ClosedSet::merge(
+            round,
+            &[self.build_shard_set(round, &HashedPrefix::default())],
+        )
     }
 
     fn sum_lane(

@@ -45,6 +45,7 @@ use tally_protocol::{
 pub(crate) use self::accepted_bids::AcceptedBids;
 use self::backlog::Backlog;
 use self::closed_set::CiphertextDigests;
+pub(crate) use self::closed_set::HashedPrefix;
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
 use self::folded_bids::FoldPrefetcher;

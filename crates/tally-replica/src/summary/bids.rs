@@ -13,7 +13,7 @@ use tally_protocol::{ClosedSet, ItemKind, LaneIndex, ShardSet, VerifiedRound};
 
 use super::{AcceptedSet, Summary};
 use crate::BatchSource;
-use crate::execution::{AcceptedBids, TotalError};
+use crate::execution::{AcceptedBids, HashedPrefix, TotalError};
 
 /// A part has at most 1.1 MB, and a summary at most 392 parts.
 const LANES_PER_PART: usize = 128;
@@ -34,11 +34,12 @@ fn get_total(summary: &Summary, lane: LaneIndex, size: usize) -> Option<&[u8]> {
 pub(crate) fn summarize_bids(
     round: &VerifiedRound,
     bids: &AcceptedBids,
+    prefix: &HashedPrefix,
     draft: Option<&Summary>,
     source: &dyn BatchSource,
 ) -> Result<Summary, TotalError> {
     let (set, size) = (
-        bids.build_shard_set(round),
+        bids.build_shard_set(round, prefix),
         round.layout().ciphertext_size(),
     );
     let draft = draft.and_then(|draft| Some((draft, decode_set(draft)?)));

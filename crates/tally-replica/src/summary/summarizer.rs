@@ -15,11 +15,16 @@ use super::claims::summarize_claims;
 use super::{Summary, SummaryStatement};
 use crate::checkpoint::LINGER_TIMEOUT;
 use crate::context::{Context, WriteTicket};
-use crate::execution::{Execution, TotalError};
+use crate::execution::{Execution, HashedPrefix, TotalError};
 use crate::timer::Timer;
 use crate::{ArchivePlan, BatchId, ShardPlan, Write};
 
+/// The ciphertexts are hashed whenever this many times `snapshot_bid_count` bids are new. By default that
+/// leaves at most 20 ms of hashing for the close.
+const HASHING_INTERVAL: usize = 8;
+
 pub(crate) enum SummaryOutput {
+    Prefix(HashedPrefix),
     /// The number of accepted bids when the job started, and their summary.
     Bids(usize, Result<Summary, TotalError>),
     /// The final plan and the summary, or an unreadable batch.
@@ -30,6 +35,7 @@ pub(crate) enum SummaryOutput {
 pub(crate) struct Summarizer {
     /// The latest summary of bids, with their number. Bids are only ever added, so that identifies them.
     bids: Option<(usize, Arc<Summary>)>,
+    prefix: HashedPrefix,
     claims: Option<Arc<Summary>>,
     is_running: bool,
     /// A lane whose total failed its check. The replica then signs no summary until it is restarted.
@@ -107,15 +113,24 @@ impl Summarizer {
         let is_due = execution.is_complete(ItemKind::Bid)
             || close_time.is_some_and(|time| context.get_time() >= time)
                 && execution.poll_settled(context);
-        let Some(bids) = is_due.then(|| execution.get_accepted_bids()).flatten() else {
+        let (bid_count, prefix) = (execution.outcomes.bids.count(), &self.prefix);
+        let is_prefix_short = (bid_count - prefix.bid_count) / HASHING_INTERVAL
+            >= context.limits().snapshot_bid_count.max(1);
+        let bids = (is_due || is_prefix_short).then(|| execution.get_accepted_bids());
+        let Some(bids) = bids.flatten() else {
             return false;
         };
-        let (round, bid_count) = (round.clone(), execution.outcomes.bids.count());
+        let (round, prefix) = (round.clone(), prefix.clone());
         let draft = self.bids.as_ref().map(|(_, summary)| summary.clone());
-        context.run_job("summarize_bids", move |source, _| {
-            let summary = summarize_bids(&round, &bids, draft.as_deref(), source);
-            SummaryOutput::Bids(bid_count, summary)
-        });
+        match is_due {
+            true => context.run_job("summarize_bids", move |source, _| {
+                let summary = summarize_bids(&round, &bids, &prefix, draft.as_deref(), source);
+                SummaryOutput::Bids(bid_count, summary)
+            }),
+            false => context.run_job("hash_ciphertexts", move |_, _| {
+                SummaryOutput::Prefix(bids.extend_prefix(&prefix))
+            }),
+        }
         true
     }
 
@@ -150,6 +165,7 @@ impl Summarizer {
     ) -> Result<(), BatchId> {
         self.is_running = false;
         match output {
+            SummaryOutput::Prefix(prefix) => self.prefix = prefix,
             SummaryOutput::Bids(bid_count, Ok(summary)) => {
                 self.bids = Some((bid_count, summary.into()))
             }

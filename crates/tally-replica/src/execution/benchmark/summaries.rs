@@ -65,8 +65,10 @@ fn measure_bid_summaries() {
     execute_items(&mut execution, context, ItemKind::Bid, carrier_count, rng);
 
     let bids = execution.get_accepted_bids().unwrap();
-    time_step("shard set", || bids.build_shard_set(&round));
-    let summarize = |draft| summarize_bids(&round, &bids, draft, &()).unwrap();
+    let hash_ciphertexts = || bids.extend_prefix(&HashedPrefix::default());
+    let prefix = time_step("ciphertexts, before the close", hash_ciphertexts);
+    time_step("shard set", || bids.build_shard_set(&round, &prefix));
+    let summarize = |draft| summarize_bids(&round, &bids, &prefix, draft, &()).unwrap();
     let summary = Arc::new(time_step("summary, with the set", || summarize(None)));
     time_step("summary, from a draft", || summarize(Some(&summary)));
     print_size("summary of bids", &summary);
