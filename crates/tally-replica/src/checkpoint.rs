@@ -39,7 +39,7 @@ pub(crate) struct Checkpointer {
     pub plan: Option<Arc<ArchivePlan>>,
     /// Whether `plan` lists a plaintext check, since share sets are overdue. It is then not stored,
     /// and is replaced if they arrive before the claims are closed.
-    is_provisional: bool,
+    pub is_provisional: bool,
     /// The statement to sign when the write of the whole plan is synced.
     unsigned: Option<(Checkpoint, WriteTicket)>,
     is_planned: bool,

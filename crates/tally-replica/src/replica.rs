@@ -163,6 +163,11 @@ impl Replica {
         self.coordinator.get_archive_plan()
     }
 
+    /// Returns whether [`Self::get_archive_plan`] lists a plaintext check, which share sets may yet replace.
+    pub fn has_provisional_archive(&self) -> bool {
+        self.coordinator.has_provisional_archive()
+    }
+
     /// Returns the batches with an accepted item of `carrier`, once this node has caught up. Separate
     /// shards answer that themselves.
     pub fn list_carrier_batches(

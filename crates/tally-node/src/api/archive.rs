@@ -18,7 +18,7 @@ use headers::ETag;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode;
 use tally_protocol::{Certificate, Checkpoint, ReadToken, RoundId};
-use tally_replica::{ArchivePiece, ArchivePlan, BatchSource, CiphertextIndexer};
+use tally_replica::{ArchivePiece, ArchivePlan, BatchSource, CiphertextIndexer, Driver, Replica};
 
 use super::access::{Confidential, Reader};
 use super::openapi::Binary;
@@ -53,6 +53,8 @@ struct Source {
     plan: Arc<ArchivePlan>,
     checkpoint: Option<Certificate<Checkpoint>>,
     batches: Batches,
+    /// See [`Replica::has_provisional_archive`].
+    is_provisional: bool,
 }
 
 /// A piece's index, and the offset in the archive at which it starts.
@@ -125,6 +127,10 @@ impl Archive {
     }
 }
 
+fn has_provisional_archive(driver: &Driver) -> bool {
+    (driver.as_control()).is_some_and(Replica::has_provisional_archive)
+}
+
 impl Api {
     async fn load_ended_source(&self, round: RoundId) -> HttpResult<Option<Source>> {
         let storage = self.storage.clone();
@@ -133,16 +139,22 @@ impl Api {
             plan: Arc::new(stored.plan),
             checkpoint: Some(stored.checkpoint),
             batches: stored.files,
+            is_provisional: false,
         }))
     }
 
     async fn load_current_source(&self, round: RoundId) -> HttpResult<Option<Source>> {
         let call = self.inbox.call(Priority::High, move |current| {
             let has_result = current.replica.get_result().is_some();
-            (has_result && current.batches.round == round)
-                .then(|| (current.replica.get_archive_plan(), current.batches.clone()))
+            (has_result && current.batches.round == round).then(|| {
+                (
+                    current.replica.get_archive_plan(),
+                    has_provisional_archive(&current.replica),
+                    current.batches.clone(),
+                )
+            })
         });
-        let Some((plan, batches)) = call.await? else {
+        let Some((plan, is_provisional, batches)) = call.await? else {
             return Ok(None);
         };
         let plan = plan.ok_or_else(|| {
@@ -153,10 +165,31 @@ impl Api {
             plan,
             checkpoint: None,
             batches,
+            is_provisional,
         }))
     }
 
+    /// Returns whether `archive` lists a plaintext check although the share sets have arrived since.
+    async fn is_outdated(&self, archive: &Archive) -> HttpResult<bool> {
+        if !archive.source.is_provisional {
+            return Ok(false);
+        }
+        let call = (self.inbox).call(Priority::High, |current| {
+            has_provisional_archive(&current.replica)
+        });
+        Ok(!call.await?)
+    }
+
     async fn get_full_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
+        let archive = self.get_cached_archive(round).await?;
+        if !self.is_outdated(&archive).await? {
+            return Ok(archive);
+        }
+        self.release_archives();
+        self.get_cached_archive(round).await
+    }
+
+    async fn get_cached_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
         self.check_not_abandoned(round)?;
         let (api, cache) = (self.clone(), &self.get_caches(round).archives);
         let load = async move {

@@ -93,6 +93,10 @@ impl Coordinator {
         self.checkpointer.plan.clone()
     }
 
+    pub fn has_provisional_archive(&self) -> bool {
+        self.checkpointer.is_provisional
+    }
+
     pub fn get_pending_close(&self) -> Option<Timestamp> {
         let terms = self.ledger.terms.as_ref()?;
         self.decryption.result.is_none().then_some(terms.close_time)
