@@ -126,6 +126,12 @@ export class LoadedRound {
   readonly terms: RoundView;
   readonly lanes: LaneView[];
   results?: LaneResultView[];
+  /** The lanes of the carrier's saved bids. */
+  ownLanes: number[] = [];
+  /** The lanes of the last excerpt, which precedes `results` in a large round. */
+  excerptLanes?: ReadonlySet<number>;
+  /** The value of `performance.now` from which the overview is loaded, even if no view needs it. */
+  overviewDueAt?: number;
   /** By the result, and before that by the nodes' reports. It is a new set after each change. */
   withdrawnLanes: ReadonlySet<number> = new Set();
   /** The downloads that are running or have succeeded, by resource. */
@@ -180,6 +186,26 @@ export class LoadedRound {
   async hasStoredResult(): Promise<boolean> {
     const resource = RESOURCES[this.terms.hasPublicClaims ? "result" : "overview"];
     return (await this.store.readDocument(this.terms.id, resource)) !== undefined;
+  }
+
+  /** Whether a result is certified. It may be known only for `ownLanes`. */
+  get hasResult(): boolean {
+    return this.results !== undefined || this.excerptLanes !== undefined;
+  }
+
+  /** Loads the results of `ownLanes`, and returns whether it has. It does not if the overview is cheaper. */
+  async loadExcerpt(): Promise<boolean> {
+    const { core, excerptLanes, ownLanes } = this;
+    if (excerptLanes && ownLanes.every((lane) => excerptLanes.has(lane))) return true;
+    const lanes = Uint32Array.from(ownLanes);
+    const resource = core.getExcerptResource(lanes);
+    if (resource === undefined || (await this.hasStoredResult())) return false;
+    const addBytes = (bytes: Uint8Array) => core.addExcerpt(lanes, bytes);
+    const withdrawnLanes = await downloadDocument(this.network, this.terms.id, resource, addBytes);
+    this.addWithdrawnLanes([...withdrawnLanes]);
+    this.excerptLanes = new Set(lanes);
+    this.onChange();
+    return true;
   }
 
   /** Whether curves are loaded on demand. A round with public claims has only the whole result. */

@@ -173,7 +173,7 @@ export class Monitor extends Observable {
 
   /** Whether bidding is open, or may be because no node has answered and no result is stored. */
   get mayBeBidding(): boolean {
-    return this.phase ? this.phase === "bidding" : !this.round?.results;
+    return this.phase ? this.phase === "bidding" : !this.round?.hasResult;
   }
 
   /** Returns the time to the end of bidding or claiming on the nodes' clocks. */
@@ -202,6 +202,13 @@ export class Monitor extends Observable {
     this.#showsAwardCounts = showsAwardCounts;
     this.requestedRound = round;
     this.#update();
+  }
+
+  /** Says on which `lanes` of `round` the carrier has bids. */
+  setOwnLanes(round: LoadedRound, lanes: number[]): void {
+    const hasChanged = lanes.join() !== round.ownLanes.join();
+    round.ownLanes = lanes;
+    if (hasChanged && round.excerptLanes) this.#loadWakeup.set();
   }
 
   /** Says whether an upload may follow just before the close, so that connections are ready. */
@@ -339,6 +346,11 @@ export class Monitor extends Observable {
       this.notify();
     }
     if (phase ? !PHASES_WITH_RESULT.includes(phase) : !(await round.hasStoredResult())) return;
+    if (phase === "claiming" && !this.#showsAwardCounts && !round.results) {
+      // A crowd's overviews would fill the nodes' links, so the carrier's own lanes come first.
+      round.overviewDueAt ??= performance.now() + this.drawReadDelayMs();
+      if (performance.now() < round.overviewDueAt && (await round.loadExcerpt())) return;
+    }
     await round.loadResult();
     if (phase === "completed" && id === this.selectedRound) await this.#loadAwardCounts(round);
   }

@@ -29,6 +29,7 @@ mod prepare;
 mod request;
 mod router;
 mod statuses;
+mod summaries;
 mod verdict;
 mod watch;
 
@@ -65,6 +66,7 @@ pub use router::{Refresh, Route, Router, find_shard};
 pub use statuses::{
     has_quorum, is_cut_off_minority, is_status_usable, list_withdrawn_lanes, summarize_statuses,
 };
+pub use summaries::{KnownSummaries, SummaryLookup, decode_excerpt, get_excerpt_resource};
 pub use tally_protocol::RoundStatus;
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
 pub use watch::{Activity, Availability, Outlook, WARM_NODE_COUNT, WARM_UP_LEAD, Watch};

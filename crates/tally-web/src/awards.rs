@@ -153,9 +153,7 @@ impl Awards {
         identity: &Identity,
         book: &Book,
     ) -> Result<Vec<Ts<OutcomeView>>, JsError> {
-        let (Ok(summaries), manifest) = (round.get_summaries(), round.verified.manifest()) else {
-            return Ok(Vec::new());
-        };
+        let (summaries, manifest) = (round.get_known_summaries(), round.verified.manifest());
         self.documents.public_awards.clone_from(&round.awards);
         let outcomes = self.documents.list_opened_outcomes(
             &round.verified,
@@ -216,7 +214,7 @@ impl Awards {
         identity: &Identity,
         book: &Book,
     ) -> Option<LaneOutcome> {
-        let summaries = round.get_summaries().ok()?;
+        let summaries = round.get_known_summaries();
         let outcomes = self.documents.list_opened_outcomes(
             &round.verified,
             summaries,
@@ -234,7 +232,7 @@ impl Book {
     #[wasm_bindgen(js_name = countUndeclaredBids)]
     pub fn count_undeclared_bids(&self, round: &Round) -> usize {
         self.book
-            .list_undeclared_bids(round.get_summaries().unwrap_or_default())
+            .list_undeclared_bids(round.get_known_summaries())
             .len()
     }
 
@@ -245,7 +243,7 @@ impl Book {
         round: &Round,
         identity: &Identity,
     ) -> Result<Vec<JsValue>, JsError> {
-        let bids = self.book.list_undeclared_bids(round.get_summaries()?);
+        let bids = self.book.list_undeclared_bids(round.get_known_summaries());
         Ok(split_jobs(&bids, |bids| {
             Job::Declare(identity.0.public_key(), bids)
         }))
@@ -254,7 +252,7 @@ impl Book {
     /// See [`tally_client::BidBook::list_unconfirmed_lanes`].
     #[wasm_bindgen(js_name = listUnconfirmedLanes)]
     pub fn list_unconfirmed_lanes(&self, round: &Round) -> Vec<u32> {
-        let summaries = round.get_summaries().unwrap_or_default();
+        let summaries = round.get_known_summaries();
         let lanes = self.book.list_unconfirmed_lanes(summaries);
         lanes.into_iter().map(|lane| lane.0).collect()
     }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use tally_client::{
-    decode_claims, decode_curve, decode_openings, decode_overview, decode_result,
-    decode_roster_entry, decode_totals, decode_whole_round,
+    KnownSummaries, SummaryLookup, decode_claims, decode_curve, decode_excerpt, decode_openings,
+    decode_overview, decode_result, decode_roster_entry, decode_totals, decode_whole_round,
+    get_excerpt_resource,
 };
 use tally_protocol::{
     CarrierIndex, Lane, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, LaneSummary,
@@ -99,6 +100,8 @@ pub struct Round {
     pub(crate) verified: VerifiedRound,
     entries: Vec<RosterEntry>,
     pub(crate) overview: Option<ResultOverview>,
+    /// The summaries from excerpts, which matter until the overview is loaded.
+    excerpts: KnownSummaries,
     curves: BTreeMap<usize, LaneResult>,
     pub(crate) result: Option<PublishedResult>,
     /// Those of a version 1 round, in ascending order of lane.
@@ -114,6 +117,7 @@ impl Round {
             verified,
             entries: Vec::new(),
             overview: None,
+            excerpts: KnownSummaries::new(),
             curves: BTreeMap::new(),
             result: None,
             awards: None,
@@ -136,6 +140,13 @@ impl Round {
 
     pub(crate) fn get_summaries(&self) -> Result<&[LaneSummary], JsError> {
         Ok(&self.get_overview()?.summaries.lanes)
+    }
+
+    pub(crate) fn get_known_summaries(&self) -> &dyn SummaryLookup {
+        match &self.overview {
+            Some(overview) => &overview.summaries.lanes,
+            None => &self.excerpts,
+        }
     }
 
     pub(crate) fn get_result(&self) -> Result<&PublishedResult, JsError> {
@@ -250,6 +261,22 @@ impl Round {
             }
         }
         Ok(())
+    }
+
+    /// See [`get_excerpt_resource`].
+    #[wasm_bindgen(js_name = getExcerptResource)]
+    pub fn get_excerpt_resource(&self, lanes: Vec<u32>) -> Option<String> {
+        let lanes = Vec::from_iter(lanes.into_iter().map(LaneIndex));
+        get_excerpt_resource(&self.verified, &lanes)
+    }
+
+    /// Verifies and keeps the excerpt for `lanes`, and returns the withdrawn lanes in it.
+    #[wasm_bindgen(js_name = addExcerpt)]
+    pub fn add_excerpt(&mut self, lanes: Vec<u32>, bytes: &[u8]) -> Result<Vec<u32>, JsError> {
+        let lanes = Vec::from_iter(lanes.into_iter().map(LaneIndex));
+        (self.excerpts).extend(decode_excerpt(&self.verified, &lanes, bytes)?);
+        let withdrawn = (self.excerpts.iter()).filter(|(_, summary)| summary.is_withdrawn);
+        Ok(withdrawn.map(|(lane, _)| lane.0).collect())
     }
 
     /// Verifies and keeps the roster entry of `identity`.

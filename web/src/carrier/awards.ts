@@ -181,7 +181,7 @@ export function createAwardsCard(session: Session, monitor: Monitor): HTMLElemen
         table.element.hidden = outcomes.length === 0;
         const hasMessage = recoveryError !== undefined || (isClaiming && !hasAllBids);
         card.hidden =
-          !session.round.results || isCancelled || (outcomes.length === 0 && !hasMessage);
+          !session.round.hasResult || isCancelled || (outcomes.length === 0 && !hasMessage);
         if (card.hidden) return;
         setChildren(
           summary,

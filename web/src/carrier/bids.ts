@@ -127,14 +127,14 @@ function renderSummary(session: Session, monitor: Monitor, actions: Actions): Ch
       ),
     ...createNextSteps(session, actions),
     hasAcceptedBid &&
-      !round.results &&
+      !round.hasResult &&
       createElement(
         "p",
         {},
         "A bid wins nothing unless you claim it. The page does that after the close if it still shows this round and is unlocked. Otherwise come back in the claim period.",
       ),
     hasAcceptedBid &&
-      (!round.results || session.isClaiming) &&
+      (!round.hasResult || session.isClaiming) &&
       createRow(actions.createButton("Add the claim deadline to a calendar", saveCalendar)),
   ];
 }
@@ -205,8 +205,8 @@ export function createRestoreCard(session: Session): HTMLElement {
   const guard = createChangeGuard();
   session.subscribe(() => {
     // After the result, the card of the awards has the message.
-    const message = session.round.results ? undefined : session.recoveryError;
-    const isPending = session.isComparisonPending && !session.round.results && !session.isCancelled;
+    const message = session.round.hasResult ? undefined : session.recoveryError;
+    const isPending = session.isComparisonPending && !session.round.hasResult && !session.isCancelled;
     guard([message, isPending], () =>
       setChildren(
         recoveryErrors,

@@ -165,6 +165,10 @@ export class Session extends Observable {
       if (isUnconfirmed && own && !own.isUnconfirmed && own.price !== price)
         this.displacedPrices.set(lane, own.price);
     }
+    this.monitor.setOwnLanes(
+      this.round,
+      this.lanes.map(({ lane }) => lane),
+    );
     this.unconfirmedLanes = [...this.#book.listUnconfirmedLanes(this.round.core)];
     this.outcomes = this.awards.listOutcomes(this.round.core, this.identity, this.#book);
     this.claimableCount =
@@ -190,13 +194,13 @@ export class Session extends Observable {
   followRound(): void {
     const { monitor, round } = this;
     if (monitor.round !== round || round.terms.hasPublicClaims || this.isCancelled) return;
-    if (round.results) void this.#runStep("recovery", () => this.#recoverItems("closed_set"));
+    if (round.hasResult) void this.#runStep("recovery", () => this.#recoverItems("closed_set"));
     else if (monitor.phase) void this.#runStep("early recovery", () => this.#compareLists());
     if (monitor.hasAwards && !this.#isAwardReported) {
       this.#isAwardReported = true;
       this.checkAwardsNow();
     }
-    if (monitor.phase ? monitor.phase === "completed" : round.results)
+    if (monitor.phase ? monitor.phase === "completed" : round.hasResult)
       void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
   }
 
@@ -217,12 +221,12 @@ export class Session extends Observable {
   async checkOtherDevices(): Promise<void> {
     if (this.round.terms.hasPublicClaims || this.isCancelled) return;
     // `recoveryError` reports a failure.
-    await this.#recoverItems(this.round.results ? "closed_set" : "display").catch(() => undefined);
+    await this.#recoverItems(this.round.hasResult ? "closed_set" : "display").catch(() => undefined);
   }
 
   /** Does what `checkOtherDevices` does, at a time at which the nodes can serve every page. */
   async scheduleDeviceCheck(): Promise<void> {
-    if (this.round.results || this.round.terms.hasPublicClaims) await this.checkOtherDevices();
+    if (this.round.hasResult || this.round.terms.hasPublicClaims) await this.checkOtherDevices();
     else await this.#compareLists().catch(() => undefined);
   }
 
@@ -319,7 +323,7 @@ export class Session extends Observable {
         return;
       } catch {
         const { progress } = this.monitor.overview;
-        const mayBeClaiming = this.round.results && (progress?.round ?? 0) <= this.round.terms.id;
+        const mayBeClaiming = this.round.hasResult && (progress?.round ?? 0) <= this.round.terms.id;
         const limitMs = mayBeClaiming ? MAX_RESUME_INTERVAL_MS : MAX_RETRY_INTERVAL_MS;
         this.#retryWakeups.add(wakeup);
         await wakeup.wait(Math.min(intervalMs, limitMs) * (0.5 + Math.random()));
@@ -392,7 +396,7 @@ export class Session extends Observable {
   /** Compares the lists of a weak quorum, unless the result comes first. One node can omit bids. */
   async #compareLists(): Promise<void> {
     const { monitor, round } = this;
-    const isNeeded = () => !round.results && !monitor.isCancelled(round.terms.id);
+    const isNeeded = () => !round.hasResult && !monitor.isCancelled(round.terms.id);
     let delayMs = monitor.drawReadDelayMs();
     if (isNeeded() && (monitor.isInBurst || delayMs > MAX_DIRECT_COMPARISON_DELAY_MS)) {
       this.isComparisonPending = true;

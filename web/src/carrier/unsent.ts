@@ -60,7 +60,7 @@ export function createUnsentNotice(
     const hasClosed =
       !isOpen &&
       phase !== "cancelled" &&
-      (phase !== "ended" || session.round.results !== undefined);
+      (phase !== "ended" || session.round.hasResult);
     const missedLanes = hasClosed ? prices.listUnsentLanes() : [];
     const missedIds = missedLanes.flatMap(({ id, index }) =>
       session.round.withdrawnLanes.has(index) ? [] : id,

@@ -49,7 +49,8 @@ async function createSessionCards(
     // Bids that are unsent at the close may have been sent from another tab.
     biddingGuard([monitor.mayBeBidding], () => void session.adoptSavedBook());
     prices.element.hidden = !monitor.mayBeBidding;
-    guard([round.results, session.isCancelled, session.isClaiming, round.withdrawnLanes], () =>
+    const { results, excerptLanes, withdrawnLanes } = round;
+    guard([results, excerptLanes, withdrawnLanes, session.isCancelled, session.isClaiming], () =>
       session.refresh(),
     );
     session.followRound();

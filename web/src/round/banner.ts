@@ -114,7 +114,7 @@ function listWarnings(monitor: Monitor): string[] {
     warnings.push(
       `Round ${previous} was cancelled, and its bids are not carried over: bid again in this round.`,
     );
-  if (round && round.withdrawnLanes.size > 0 && !round.results && phase !== "cancelled") {
+  if (round && round.withdrawnLanes.size > 0 && !round.hasResult && phase !== "cancelled") {
     const ids = round.lanes.flatMap(({ id, index }) => (round.withdrawnLanes.has(index) ? id : []));
     const otherCount = ids.length - MAX_LISTED_LANE_COUNT;
     const others = otherCount > 0 ? ` and ${formatCount(otherCount, "other lane")}` : "";
@@ -149,9 +149,9 @@ function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] 
 function describePhase(monitor: Monitor): string {
   const { phase, overview, ending, loadError, round } = monitor;
   if (phase === "cancelled" && ending?.cancellationText) return ending.cancellationText;
-  if (phase === "cancelled" && (monitor.isAbandoned || round?.results))
+  if (phase === "cancelled" && (monitor.isAbandoned || round?.hasResult))
     return "The round was cancelled: its committee abandoned it, so it has no awards.";
-  if (phase === "ended" && monitor.isEndingMissing && (loadError ?? round?.results))
+  if (phase === "ended" && monitor.isEndingMissing && (loadError ?? round?.hasResult))
     return "The round has ended. The page cannot tell whether it was cancelled.";
   if (!phase) return "Asking the nodes for the current round.";
   if (phase === "closing" && monitor.holdEndTime)

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tally_client::{AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind, decode_openings};
+use tally_client::{
+    AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind, SummaryLookup, decode_openings,
+};
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{
-    Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, LaneSummary, Price, RoundId,
-};
+use tally_protocol::{Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, Price, RoundId};
 use tally_sheets::{DECOY, Format, Value, WriteError, write_table};
 use utoipa::ToSchema;
 
@@ -89,7 +89,7 @@ impl<'a> OutcomeRow<'a> {
 
 /// What the carrier has of a round's end.
 struct Documents {
-    summaries: Vec<LaneSummary>,
+    summaries: Box<dyn SummaryLookup>,
     awards: CarrierAwards,
     record: Option<AwardRecord>,
     /// Why the awards are not final.
@@ -101,14 +101,19 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
     let (directory, round) = (&session.directory, &session.round);
     if let Some(record) = directory.read_award_record(round, &carrier.key.public_key())? {
         return Ok(Documents {
-            summaries: record.overview.summaries.lanes.clone(),
+            summaries: Box::new(record.overview.summaries.lanes.clone()),
             awards: record.clone().into(),
             record: Some(record),
             delay: None,
         });
     }
-    let (summaries, mut awards) = (session.get_summaries()?, CarrierAwards::default());
     let mut delay = (session.describe_current_phase()).map(|phase| format!("it {phase}"));
+    let summaries: Box<dyn SummaryLookup> = match delay {
+        Some(_) => Box::new(session.get_own_summaries(carrier.book.lanes().keys().copied())?),
+        // A standing can have lanes that the book lacks.
+        None => Box::new(session.get_summaries()?),
+    };
+    let mut awards = CarrierAwards::default();
     if delay.is_none() {
         let request = (session.client).fetch_carrier_awards(round, &carrier.key, &mut awards);
         if let Err(error) = session.runtime.block_on(request) {
@@ -178,7 +183,7 @@ pub fn check_awards<'a>(
 ) -> anyhow::Result<AwardReport<'a>> {
     let saved = session.read_carrier()?;
     let Documents {
-        summaries,
+        mut summaries,
         mut awards,
         record,
         delay,
@@ -193,8 +198,12 @@ pub fn check_awards<'a>(
         ));
         Ok(saved)
     })?;
+    let lanes = carrier.book.lanes().keys().copied();
+    if (lanes.clone()).any(|lane| summaries.get_summary(lane).is_none()) {
+        summaries = Box::new(session.get_own_summaries(lanes)?);
+    }
     let list_outcomes = |awards: &CarrierAwards| {
-        awards.list_outcomes(&session.round, &summaries, &carrier.key, &carrier.book)
+        awards.list_outcomes(&session.round, &*summaries, &carrier.key, &carrier.book)
     };
     let mut outcomes = list_outcomes(&awards);
     if let Some(standing) = &awards.standing
@@ -234,8 +243,8 @@ pub fn check_awards<'a>(
         ),
         (Some(cause), _) if !awards.has_ended() => format!(
             "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
-            carrier.book.list_open_lanes(&summaries).len()
-                + carrier.book.list_unconfirmed_lanes(&summaries).len()
+            carrier.book.list_open_lanes(&*summaries).len()
+                + carrier.book.list_unconfirmed_lanes(&*summaries).len()
         ),
         (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
         (None, _) => {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use serde::Serialize;
-use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
+use tally_client::{KnownSummaries, RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp, get_wall_time};
+use tally_protocol::{ItemKind, LaneIndex, Price, Reason, Timestamp, get_wall_time};
 use tokio::time::error::Elapsed;
 
 use super::confirmed::LaneStep;
@@ -166,7 +166,8 @@ impl LaneFilter<'_> {
 pub struct Claimant<'a> {
     session: &'a Session,
     pub carrier: Carrier,
-    summaries: Vec<LaneSummary>,
+    /// Those of the book's lanes, except any that another command has added meanwhile.
+    summaries: KnownSummaries,
     filter: LaneFilter<'a>,
     deadline: Option<Timestamp>,
     /// Whether the book has the bids of the other devices.
@@ -174,10 +175,23 @@ pub struct Claimant<'a> {
 }
 
 impl<'a> Claimant<'a> {
+    fn get_clearing_step(&self, lane: LaneIndex) -> Option<u16> {
+        self.summaries.get(&lane)?.clearing_step
+    }
+
+    /// Loads the summaries of the book's lanes, to which a recovery can add.
+    fn load_summaries(&mut self) -> anyhow::Result<()> {
+        let lanes = self.carrier.book.lanes().keys();
+        if lanes.clone().any(|lane| !self.summaries.contains_key(lane)) {
+            self.summaries = self.session.get_own_summaries(lanes.copied())?;
+        }
+        Ok(())
+    }
+
     fn list_cleared_ids(&self) -> HashSet<&'a String> {
         (self.carrier.book.lanes().iter())
             .filter(|(lane, saved)| {
-                saved.may_be_counted() && self.summaries[lane.0 as usize].clearing_step.is_some()
+                saved.may_be_counted() && self.get_clearing_step(**lane).is_some()
             })
             .map(|(lane, _)| &self.session.get_lane(*lane).id)
             .collect()
@@ -216,7 +230,7 @@ impl<'a> Claimant<'a> {
                 self.session.get_lane(lane),
                 self.carrier.book.lanes()[&lane].step(),
             );
-            let clearing_step = self.summaries[lane.0 as usize].clearing_step?;
+            let clearing_step = self.get_clearing_step(lane)?;
             Some(PreviewRow {
                 lane_id: &terms.id,
                 bid_price: step.map(|step| terms.get_price(step)),
@@ -369,7 +383,6 @@ impl<'a> Claimant<'a> {
 /// Locks the carrier's state, and adds the bids of its other devices.
 fn load_claimant<'a>(
     session: &'a Session,
-    summaries: &[LaneSummary],
     arguments: &'a ClaimOptions,
     output: &Output,
 ) -> anyhow::Result<Claimant<'a>> {
@@ -379,12 +392,13 @@ fn load_claimant<'a>(
         session,
         carrier: session.lock_carrier()?,
         is_complete: false,
-        summaries: summaries.to_vec(),
+        summaries: KnownSummaries::new(),
         filter: LaneFilter(&arguments.lane_ids),
         deadline: status
             .filter(|status| status.round == session.round.id())
             .and_then(|status| status.claim_deadline),
     };
+    claimant.load_summaries()?;
     let saved_ids = claimant.list_cleared_ids();
     let can_declare = !arguments.dry_run
         && !has_ended
@@ -413,7 +427,8 @@ fn load_claimant<'a>(
         claimant.declare_bids(options, output)?;
         result = recover_items(session, &mut claimant.carrier, scope, options, output);
     }
-    claimant.finish_recovery(result, output)?;
+    let loading = claimant.load_summaries();
+    claimant.finish_recovery(result.and(loading), output)?;
     let cleared_ids = claimant.list_cleared_ids();
     for id in (arguments.lane_ids.iter()).filter(|id| !cleared_ids.contains(id)) {
         let message = format!(
@@ -445,7 +460,8 @@ pub fn declare_saved_bids<'a>(
     options: &'a ClaimOptions,
     output: &Output,
 ) -> anyhow::Result<Claimant<'a>> {
-    let mut claimant = load_claimant(session, &session.get_summaries()?, options, output)?;
+    session.get_own_summaries([])?;
+    let mut claimant = load_claimant(session, options, output)?;
     claimant.declare_bids(&options.send_options, output)?;
     Ok(claimant)
 }
@@ -457,7 +473,9 @@ pub fn claim_round<'a>(
     retry: &Retry,
     output: &Output,
 ) -> anyhow::Result<Claimant<'a>> {
-    retry.run_step(|| session.may_be_running(), || session.read_carrier())?;
+    let carrier = retry.run_step(|| session.may_be_running(), || session.read_carrier())?;
+    let lanes = Vec::from_iter(carrier.book.lanes().keys().copied());
+    drop(carrier);
     if arguments.wait.is_some() {
         let lanes = &session.round.manifest().lanes;
         let known_ids: HashSet<_> = lanes.iter().map(|lane| &lane.id).collect();
@@ -472,8 +490,10 @@ pub fn claim_round<'a>(
     }
     let (session, send_options) = (&*session, &arguments.send_options);
     let may_be_running = || session.may_be_running();
-    let summaries = retry.run_step(may_be_running, || session.get_summaries())?;
-    let load_claimant = || load_claimant(session, &summaries, arguments, output);
+    retry.run_step(may_be_running, || {
+        session.get_own_summaries(lanes.iter().copied())
+    })?;
+    let load_claimant = || load_claimant(session, arguments, output);
     if arguments.dry_run {
         return retry.run_step(may_be_running, load_claimant);
     }

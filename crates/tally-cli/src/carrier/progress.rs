@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use tally_client::{Client, ClientError, DocumentError, RoundStatus, decode_ending};
+use tally_client::{
+    Client, ClientError, DocumentError, KnownSummaries, RoundStatus, SummaryLookup, decode_ending,
+};
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{
-    Cancellation, CancellationKind, Committee, LaneSummary, ResultOverview, RoundEnding, RoundId,
-    get_wall_time,
+    Cancellation, CancellationKind, Committee, LaneIndex, LaneSummary, ResultOverview, RoundEnding,
+    RoundId, get_wall_time,
 };
 
 use super::session::Session;
@@ -234,8 +236,7 @@ impl Session {
 
     /// Returns the certified result of every lane, or an error that says why there is none.
     pub fn get_summaries(&self) -> anyhow::Result<Vec<LaneSummary>> {
-        let (client, round) = (&self.client, self.round.id());
-        let cache = &self.result_cache.summaries;
+        let (client, cache) = (&self.client, &self.result_cache.summaries);
         if let Some(summaries) = cache.get() {
             return Ok(summaries.clone());
         }
@@ -243,18 +244,45 @@ impl Session {
             .runtime
             .block_on(client.get_lane_summaries(&self.round));
         let result = result.inspect(|summaries| _ = cache.set(summaries.clone()));
-        result.map_err(|error| {
-            if self.fetch_cancellation() == Some(true) {
-                let ending = self.describe_ending();
-                return ExitStatus::Failed
-                    .attach(anyhow!("round {round} {ending}, so it has no result"));
-            }
-            match self.describe_current_phase() {
-                Some(phase) => ExitStatus::Unavailable
-                    .attach(anyhow!("round {round} has no result yet: it {phase}")),
-                None => attach_status(error),
-            }
-        })
+        result.map_err(|error| self.explain_missing_result(error))
+    }
+
+    /// Does [`Self::get_summaries`] for only `lanes`, which in a large round is a far smaller download.
+    pub fn get_own_summaries(
+        &self,
+        lanes: impl IntoIterator<Item = LaneIndex>,
+    ) -> anyhow::Result<KnownSummaries> {
+        let (lanes, cache) = (Vec::from_iter(lanes), &self.result_cache);
+        let select_lanes = |known: &dyn SummaryLookup| {
+            let get_entry = |lane: &LaneIndex| Some((*lane, *known.get_summary(*lane)?));
+            lanes
+                .iter()
+                .map(get_entry)
+                .collect::<Option<KnownSummaries>>()
+        };
+        let cached = (cache.summaries.get().and_then(|all| select_lanes(all)))
+            .or_else(|| select_lanes(cache.own_summaries.get()?));
+        if let Some(summaries) = cached {
+            return Ok(summaries);
+        }
+        let request = self.client.get_own_summaries(&self.round, &lanes);
+        let result = self.runtime.block_on(request);
+        let result = result.inspect(|summaries| _ = cache.own_summaries.set(summaries.clone()));
+        result.map_err(|error| self.explain_missing_result(error))
+    }
+
+    fn explain_missing_result(&self, error: ClientError) -> anyhow::Error {
+        let round = self.round.id();
+        if self.fetch_cancellation() == Some(true) {
+            let ending = self.describe_ending();
+            return ExitStatus::Failed
+                .attach(anyhow!("round {round} {ending}, so it has no result"));
+        }
+        match self.describe_current_phase() {
+            Some(phase) => ExitStatus::Unavailable
+                .attach(anyhow!("round {round} has no result yet: it {phase}")),
+            None => attach_status(error),
+        }
     }
 
     /// Returns the certified result without its curves.
@@ -281,7 +309,12 @@ impl Session {
                 {
                     // An outage of the committee may end before the timeout.
                     Err(error) if !error.is_final(self.client.committee()) => {
-                        if self.client.get_lane_summaries(&self.round).await.is_ok() {
+                        if self
+                            .client
+                            .get_own_summaries(&self.round, &[])
+                            .await
+                            .is_ok()
+                        {
                             return Ok(());
                         }
                     }

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::{Arc, OnceLock};
 
 use anyhow::anyhow;
-use tally_client::{BidBook, Client, ClientError, RoundStatus, Watcher};
+use tally_client::{BidBook, Client, ClientError, KnownSummaries, RoundStatus, Watcher};
 use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
     CarrierIndex, Lane, LaneIndex, LaneSummary, PublicKey, ResultOverview, RosterEntry, RoundId,
@@ -67,6 +67,8 @@ pub struct Session {
 #[derive(Default)]
 pub struct ResultCache {
     pub summaries: OnceLock<Vec<LaneSummary>>,
+    /// The first result of [`Session::get_own_summaries`].
+    pub own_summaries: OnceLock<KnownSummaries>,
     pub overview: OnceLock<ResultOverview>,
 }
 

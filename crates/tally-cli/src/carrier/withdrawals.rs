@@ -33,10 +33,15 @@ pub(super) fn warn_about_past_withdrawals(
     lanes: impl Iterator<Item = LaneIndex>,
     output: &Output,
 ) {
-    let request = session.client.get_lane_summaries(&session.round);
+    let mut lanes = Vec::from_iter(lanes);
+    let request = session.client.get_own_summaries(&session.round, &lanes);
     if let Ok(summaries) = session.runtime.block_on(request) {
-        let lanes = lanes.filter(|lane| summaries[lane.0 as usize].is_withdrawn);
-        print_warning(session, &Vec::from_iter(lanes), output);
+        lanes.retain(|lane| {
+            summaries
+                .get(lane)
+                .is_some_and(|summary| summary.is_withdrawn)
+        });
+        print_warning(session, &lanes, output);
     }
 }
 

@@ -253,11 +253,11 @@ impl CarrierAwards {
         self.has_ended() && !self.is_awaiting_notice()
     }
 
-    /// Returns the outcome on each lane of `book` or of the standing, in order.
+    /// Returns the outcome on each lane of `book` or of the standing that `summaries` has, in order.
     pub fn list_outcomes(
         &self,
         round: &VerifiedRound,
-        summaries: &[LaneSummary],
+        summaries: &dyn crate::SummaryLookup,
         key: &SigningKey,
         book: &BidBook,
     ) -> Vec<LaneOutcome> {
@@ -283,14 +283,16 @@ impl CarrierAwards {
     pub fn list_opened_outcomes(
         &self,
         round: &VerifiedRound,
-        summaries: &[LaneSummary],
+        summaries: &dyn crate::SummaryLookup,
         key: &SigningKey,
         book: &BidBook,
         opened_lanes: &[OpenedLane],
     ) -> Vec<LaneOutcome> {
         let mut outcomes = BTreeMap::new();
         let mut insert_outcome = |lane: LaneIndex, step, kind| {
-            let summary = summaries[lane.0 as usize];
+            let Some(&summary) = summaries.get_summary(lane) else {
+                return;
+            };
             let kind = match (kind, summary.clearing_step) {
                 _ if summary.is_withdrawn => OutcomeKind::Withdrawn,
                 (

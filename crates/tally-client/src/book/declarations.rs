@@ -64,9 +64,9 @@ impl SavedLane {
 impl BidBook {
     /// Returns the confirmed bids that [`SavedLane::needs_declaration`]. Losing bids are included:
     /// declaring only the winning ones would publish which those are.
-    pub fn list_undeclared_bids(&self, summaries: &[LaneSummary]) -> Vec<UndeclaredBid> {
+    pub fn list_undeclared_bids(&self, summaries: &dyn crate::SummaryLookup) -> Vec<UndeclaredBid> {
         let get_bid = |(&lane, saved): (&LaneIndex, &SavedLane)| {
-            let summary = summaries.get(lane.0 as usize)?;
+            let summary = summaries.get_summary(lane)?;
             let clearing_step = summary.clearing_step?;
             (saved.needs_declaration(summary) && !saved.is_unconfirmed).then(|| UndeclaredBid {
                 lane,
@@ -78,9 +78,9 @@ impl BidBook {
     }
 
     /// Returns the lanes of [`Self::list_undeclared_bids`], and those whose declaration has no verdict.
-    pub fn list_open_lanes(&self, summaries: &[LaneSummary]) -> Vec<LaneIndex> {
+    pub fn list_open_lanes(&self, summaries: &dyn crate::SummaryLookup) -> Vec<LaneIndex> {
         let is_open = |(lane, saved): &(&LaneIndex, &SavedLane)| {
-            let summary = summaries.get(lane.0 as usize);
+            let summary = summaries.get_summary(**lane);
             (!saved.is_unconfirmed
                 && summary.is_some_and(|summary| saved.needs_declaration(summary)))
                 || (saved.claim.as_ref())
@@ -91,9 +91,9 @@ impl BidBook {
     }
 
     /// Returns the lanes that [`Self::list_undeclared_bids`] omits until [`Self::confirm_bid`].
-    pub fn list_unconfirmed_lanes(&self, summaries: &[LaneSummary]) -> Vec<LaneIndex> {
+    pub fn list_unconfirmed_lanes(&self, summaries: &dyn crate::SummaryLookup) -> Vec<LaneIndex> {
         let is_omitted = |(lane, saved): &(&LaneIndex, &SavedLane)| {
-            let summary = summaries.get(lane.0 as usize);
+            let summary = summaries.get_summary(**lane);
             saved.is_unconfirmed && summary.is_some_and(|summary| saved.needs_declaration(summary))
         };
         let lanes = self.lanes.iter().filter(is_omitted);

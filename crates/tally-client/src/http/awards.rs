@@ -8,9 +8,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Checkpoint, ExchangeSigned, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet, Notice,
-    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, SigningKey,
-    VerifiedRound, draw_awards,
+    Checkpoint, ExchangeSigned, LaneAward, LaneIndex, LaneOpenings, LaneSummary, NodeId, NodeSet,
+    Notice, PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId,
+    SigningKey, VerifiedRound, draw_awards,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -18,8 +18,9 @@ use super::body::HttpResponse;
 use super::driver::Driver;
 use super::{Client, ClientError, check_response};
 use crate::{
-    CarrierAwards, Document, Download, Failure, Publication, RecordedItems, decode_claims,
-    decode_declarations, decode_notice, decode_openings, decode_standing, decode_totals,
+    CarrierAwards, Document, Download, Failure, KnownSummaries, Publication, RecordedItems,
+    decode_claims, decode_declarations, decode_excerpt, decode_notice, decode_openings,
+    decode_standing, decode_totals, get_excerpt_resource,
 };
 
 /// A request takes no further notice once it has this many bytes.
@@ -89,6 +90,20 @@ impl Client {
         }
         .summaries
         .lanes)
+    }
+
+    /// Returns the certified result of at least `lanes`, from the smallest document that has them.
+    pub async fn get_own_summaries(
+        &self,
+        round: &VerifiedRound,
+        lanes: &[LaneIndex],
+    ) -> Result<KnownSummaries, ClientError> {
+        let Some(resource) = get_excerpt_resource(round, lanes) else {
+            let summaries = self.get_lane_summaries(round).await?;
+            return Ok((0..).map(LaneIndex).zip(summaries).collect());
+        };
+        let decode = |bytes: &[u8]| decode_excerpt(round, lanes, bytes);
+        self.get_document(round.id(), &resource, None, decode).await
     }
 
     /// Returns the awards of an ended version 1 round.
