@@ -177,7 +177,7 @@ def open_round(arguments: argparse.Namespace, client: ServiceClient, ids: list[s
     write_lanes(directory / "lanes.csv", arguments.lanes, random.Random(arguments.seed))
     times = [f"--close=+{arguments.bidding_s}s", f"--claim-period={arguments.claim_s}s"]
     options = ["--lanes=lanes.csv", "--award-rule=cheapest-first", *times]
-    run_command(directory, "exchange", "create", *options)
+    run_command(directory, "exchange", "create", f"--shards={arguments.shards}", *options)
 
 
 def run_week(arguments: argparse.Namespace, service: ServiceProcess) -> None:
@@ -233,6 +233,7 @@ def main() -> None:
         ("--carriers", 200, "the number of carriers"),
         ("--lanes", 300, "the number of lanes"),
         ("--bids", 20, "the bids of each carrier"),
+        ("--shards", 1, "the shards of the round"),
         ("--early-percent", 25, "the carriers that send just before the first kill"),
         ("--bidding-s", 60, "the time until the close"),
         ("--lead-s", 15, "how long before the close the other carriers send"),

@@ -1,7 +1,7 @@
 // Times the page against 21 local nodes: `npm run benchmark -- LANE_COUNT CARRIER_COUNT`.
 // Five carriers bid on every lane through the page, one after another, so each step has five samples.
 
-import { generateKeyPairSync, randomBytes } from "node:crypto";
+import { randomBytes } from "node:crypto";
 
 import type { Page } from "playwright-core";
 
@@ -14,7 +14,7 @@ import {
   openPage,
   uploadFile,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, createRosterRows } from "./committee";
 
 const [laneCount = 20, carrierCount = 20] = process.argv.slice(2).map(Number);
 const BIDDER_COUNT = 5;
@@ -55,11 +55,6 @@ function createCsv(header: string, rowCount: number, createRow: (index: number) 
   return [header, ...Array.from({ length: rowCount }, (_, index) => createRow(index))].join("\n");
 }
 
-function createRosterRow(index: number): string {
-  const key = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "der" });
-  return `MC-${index},${key.subarray(-32).toString("hex")}`;
-}
-
 async function measureBids(page: Page, bidCount: number, label: string): Promise<void> {
   const sheet = createCsv(
     "lane_id,price",
@@ -91,7 +86,7 @@ const keys = Array.from(
 );
 committee.writeFile(
   "roster.csv",
-  createCsv("carrier_id,public_key", carrierCount - BIDDER_COUNT, createRosterRow),
+  `carrier_id,public_key\n${createRosterRows(carrierCount - BIDDER_COUNT)}`,
 );
 const pages: Page[] = [];
 for (const [index, key] of keys.entries()) {

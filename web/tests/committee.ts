@@ -1,8 +1,9 @@
 // A committee of real node processes on loopback, set up with the commands that operators use.
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { generateKeyPairSync } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
 import { type Server, createServer } from "node:net";
@@ -80,17 +81,26 @@ export async function waitUntil(
   }
 }
 
+/** Returns the lines of a roster with `count` carriers whose secret keys are discarded. */
+export function createRosterRows(count: number): string {
+  const createRow = (_: unknown, index: number) => {
+    const key = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "der" });
+    return `MC-${index},${key.subarray(-32).toString("hex")}\n`;
+  };
+  return Array.from({ length: count }, createRow).join("");
+}
+
 export class Committee {
   readonly directory = mkdtempSync(join(tmpdir(), "tally-web-"));
   /** The page as a carrier opens it after saving it. */
   readonly pageUrl = pathToFileURL(join(this.directory, "tally.html")).href;
   readonly nodes: Node[] = [];
+  #testnet: ChildProcess | undefined;
 
   constructor(private build = CURRENT_BUILD) {}
 
   async start(nodeCount: number, scheme: "http" | "https" = "http"): Promise<void> {
-    process.once("exit", () => this.stop());
-    for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => process.exit(1));
+    this.#stopAtExit();
     await this.run("exchange key new");
     const exchangeKey = /[0-9a-f]{64}/.exec(await this.run("exchange key show"))?.[0] ?? "";
     const hasTls = scheme === "https";
@@ -123,6 +133,29 @@ export class Committee {
     );
     await this.pinPage("tally.html");
     await Promise.all(this.nodes.map((node) => this.startNode(node)));
+  }
+
+  /** Starts `tally testnet up` with `options` instead, and returns the coordinators' origins. */
+  async startTestnet(options: string): Promise<string[]> {
+    this.#stopAtExit();
+    const command = `--json testnet up testnet ${options}`.split(" ");
+    const child = spawn(this.build.binary, command, {
+      cwd: this.directory,
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    this.#testnet = child;
+    let output = "";
+    child.stdout.on("data", (chunk: Buffer) => (output += chunk.toString()));
+    await waitUntil("the testnet runs", () => output.endsWith("}\n"));
+    for (const name of ["committee.toml", "exchange.key"])
+      copyFileSync(join(this.directory, "testnet", name), join(this.directory, name));
+    await this.pinPage("tally.html");
+    return (JSON.parse(output) as { api_urls: string[] }).api_urls;
+  }
+
+  #stopAtExit(): void {
+    process.once("exit", () => this.stop());
+    for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => process.exit(1));
   }
 
   /** Enrols six carriers, the first in the directory `carrier`, and creates a round. */
@@ -240,6 +273,7 @@ export class Committee {
   }
 
   stop(): void {
+    this.#testnet?.kill("SIGKILL");
     for (const node of this.nodes) node.process?.kill("SIGKILL");
     rmSync(this.directory, { recursive: true, force: true, maxRetries: 5 });
   }

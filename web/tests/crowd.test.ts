@@ -1,25 +1,18 @@
 // A carrier's page in a round whose roster is so large that the nodes are busy around the close.
 
 import assert from "node:assert/strict";
-import { generateKeyPairSync } from "node:crypto";
 import { test } from "node:test";
 
 import { importKey, launchBrowser, openPage, waitForBid, waitForText } from "./browser";
-import { Committee, waitUntil } from "./committee";
+import { Committee, createRosterRows, waitUntil } from "./committee";
 
 const PENDING_NOTICE = "So far only one node has listed your bids";
-
-function createRosterRow(index: number): string {
-  const key = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "der" });
-  return `MC-${index},${key.subarray(-32).toString("hex")}\n`;
-}
 
 test("near the close, a page postpones the comparison of its bids and says so", async (context) => {
   const committee = new Committee();
   context.after(() => committee.stop());
   await committee.start(4);
-  const rows = Array.from({ length: 1_700 }, (_, index) => createRosterRow(index));
-  committee.writeFile("roster.csv", `carrier_id,public_key\n${rows.join("")}`);
+  committee.writeFile("roster.csv", `carrier_id,public_key\n${createRosterRows(1_700)}`);
   await committee.openRound(
     "lane_id,origin,destination,min_price,price_step,demand\nL1,Reno,Boise,1000,10,1\n",
     "--close +45s",

@@ -27,6 +27,8 @@ mod scenarios;
 mod selection;
 mod sending;
 mod service;
+#[cfg(unix)]
+mod shards;
 mod sheets;
 mod size_limits;
 mod succession;

@@ -537,9 +537,17 @@ fn service_follows_a_successor_and_reports_the_awards_of_its_predecessor() {
 fn python_example_runs_a_week_with_two_kills_and_gets_the_plaintext_awards() {
     let mut workspace = Workspace::new();
     workspace.start_committee(|_, _| ());
+    run_example_week(&mut workspace, 1);
+}
+
+/// Runs `examples/week.py` on the committee of `workspace`.
+#[cfg(unix)]
+pub fn run_example_week(workspace: &mut Workspace, shard_count: u8) {
     let [address, ..] = workspace.reserve_addresses();
-    let binary_directory = Path::new(env!("CARGO_BIN_EXE_tally")).parent().unwrap();
-    let search_path = std::env::var_os("PATH").unwrap();
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_tally"))
+        .parent()
+        .expect("a directory");
+    let search_path = std::env::var_os("PATH").expect("PATH is set");
     let search_path =
         std::iter::once(binary_directory.into()).chain(std::env::split_paths(&search_path));
     let output = Command::new("python3")
@@ -550,7 +558,11 @@ fn python_example_runs_a_week_with_two_kills_and_gets_the_plaintext_awards() {
         ])
         .args(["--carriers=12", "--lanes=8", "--bids=4", "--bidding-s=40"])
         .arg(format!("--listen={address}"))
-        .env("PATH", std::env::join_paths(search_path).unwrap())
+        .arg(format!("--shards={shard_count}"))
+        .env(
+            "PATH",
+            std::env::join_paths(search_path).expect("valid paths"),
+        )
         .env("TALLY_COMMITTEE", workspace.get_path("committee.toml"))
         .env("TALLY_EXCHANGE_KEY", workspace.get_path("exchange.key"))
         .output()
