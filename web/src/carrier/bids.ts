@@ -206,7 +206,8 @@ export function createRestoreCard(session: Session): HTMLElement {
   session.subscribe(() => {
     // After the result, the card of the awards has the message.
     const message = session.round.hasResult ? undefined : session.recoveryError;
-    const isPending = session.isComparisonPending && !session.round.hasResult && !session.isCancelled;
+    const isPending =
+      session.isComparisonPending && !session.round.hasResult && !session.isCancelled;
     guard([message, isPending], () =>
       setChildren(
         recoveryErrors,

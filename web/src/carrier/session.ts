@@ -221,7 +221,9 @@ export class Session extends Observable {
   async checkOtherDevices(): Promise<void> {
     if (this.round.terms.hasPublicClaims || this.isCancelled) return;
     // `recoveryError` reports a failure.
-    await this.#recoverItems(this.round.hasResult ? "closed_set" : "display").catch(() => undefined);
+    await this.#recoverItems(this.round.hasResult ? "closed_set" : "display").catch(
+      () => undefined,
+    );
   }
 
   /** Does what `checkOtherDevices` does, at a time at which the nodes can serve every page. */

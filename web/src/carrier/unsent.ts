@@ -58,9 +58,7 @@ export function createUnsentNotice(
     // A round whose ending is unknown may have been cancelled, and then no price was missed.
     const { phase } = monitor;
     const hasClosed =
-      !isOpen &&
-      phase !== "cancelled" &&
-      (phase !== "ended" || session.round.hasResult);
+      !isOpen && phase !== "cancelled" && (phase !== "ended" || session.round.hasResult);
     const missedLanes = hasClosed ? prices.listUnsentLanes() : [];
     const missedIds = missedLanes.flatMap(({ id, index }) =>
       session.round.withdrawnLanes.has(index) ? [] : id,

@@ -119,13 +119,19 @@ impl Client {
 
     /// Downloads the firms' placements, unless this client or the one that created it has tried to.
     pub async fn load_placements(&self) {
-        let load = async || {
-            let document = self.lock_router().start_refresh(self.now());
-            let add = |bytes: &[u8]| Ok(self.lock_router().add_placements(bytes, &self.0.health));
-            let download = self.download_document(document, None, add);
-            _ = tokio::time::timeout(PLACEMENTS_TIMEOUT, download).await;
-        };
-        self.0.placements_load.get_or_init(load).await;
+        (self
+            .0
+            .placements_load
+            .get_or_init(|| self.reload_placements()))
+        .await;
+    }
+
+    /// Downloads the firms' placements, which can change between rounds. It ignores a failure.
+    pub async fn reload_placements(&self) {
+        let document = self.lock_router().start_refresh(self.now());
+        let add = |bytes: &[u8]| Ok(self.lock_router().add_placements(bytes, &self.0.health));
+        let download = self.download_document(document, None, add);
+        _ = tokio::time::timeout(PLACEMENTS_TIMEOUT, download).await;
     }
 
     /// Returns the health of the machines that run `shard`, with the deadline that a watcher knows.

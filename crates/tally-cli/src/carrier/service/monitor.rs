@@ -54,6 +54,9 @@ fn follow_committee(service: &Arc<Service>, client: &Client) -> ClientError {
                 Ok(round) => {
                     watcher.add_round(round.get_terms());
                     watched_round = Some(status.round);
+                    if round.get_terms().shard_count().get() > 1 {
+                        service.runtime.block_on(client.reload_placements());
+                    }
                 }
                 Err(error) => {
                     service
