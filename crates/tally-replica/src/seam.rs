@@ -118,6 +118,8 @@ pub(crate) struct RoundState {
     pub ordered_close_time: Option<Timestamp>,
     /// From when a shard that has a log of its own and cannot take bids has downtime.
     pub opened_at: Option<Timestamp>,
+    /// The certified end of the claim period, which an outage of another shard may have moved.
+    pub claim_deadline: Option<Timestamp>,
     /// The certified result, which claims are checked against.
     pub result: Option<Arc<PublishedResult>>,
 }

@@ -23,6 +23,8 @@ pub(super) struct Schedule {
     pub deadline: Deadline,
     /// The same for bids. For claims, time without a quorum moves it later.
     pub admission_end: Timestamp,
+    /// `admission_end` by this shard's own measurements alone.
+    pub measured_end: Timestamp,
     /// From `admission_end` to the expiry, by which the id of a batch must have arrived.
     pub grace: Duration,
 }
@@ -45,12 +47,13 @@ impl Schedule {
     }
 
     /// Updates `meter`, and moves the end of the claims to when the node will have had a quorum for
-    /// the claim period (replication.md, section 5.4).
+    /// the claim period (replication.md, section 5.4), or to `min_end` if that is later.
     pub fn update_claim_period(
         &mut self,
         context: &mut Context,
         log: &Log,
         meter: &mut UptimeMeter,
+        min_end: Timestamp,
     ) {
         let time = context.get_time();
         if !meter.has_started() {
@@ -62,9 +65,10 @@ impl Schedule {
         if was_running && meter.is_period_over() {
             meter.uptime.set_period_end(end);
         }
-        if end.0.abs_diff(self.admission_end.0) >= CLAIM_RESOLUTION_MS {
-            self.admission_end = end.max(self.deadline.time);
+        if end.0.abs_diff(self.measured_end.0) >= CLAIM_RESOLUTION_MS {
+            self.measured_end = end.max(self.deadline.time);
         }
+        self.admission_end = self.measured_end.max(min_end);
         meter.write_uptime(context, !meter.is_period_over());
     }
 }

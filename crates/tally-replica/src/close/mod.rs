@@ -81,6 +81,8 @@ pub(crate) struct Close {
     synchronized_at: Timestamp,
     opening: Opening,
     claim_deadline: Option<Timestamp>,
+    /// The last [`RoundState::claim_deadline`] that came before this node's seal.
+    min_claim_end: Timestamp,
 }
 
 impl Close {
@@ -177,10 +179,14 @@ impl Close {
             monitor.update_outage(context, environment, &mut set.meter, is_serving, has_sealed);
             set.drain.was_held |= monitor.outage() == Outage::Confirmed && !ledger.is_released();
         } else {
-            set.schedule
-                .update_claim_period(context, log, &mut set.meter);
+            // Carriers of every shard see the certified deadline. A claim that is admitted after the
+            // seals would never count.
+            if !set.drain.has_sealed() && !ledger.is_sealed() {
+                self.min_claim_end = environment.control.claim_deadline.unwrap_or_default();
+            }
+            (set.schedule).update_claim_period(context, log, &mut set.meter, self.min_claim_end);
             if log.connectivity.is_synchronized {
-                self.claim_deadline = Some(set.schedule.admission_end);
+                self.claim_deadline = Some(set.schedule.measured_end);
             }
         }
         set.drain
@@ -258,6 +264,7 @@ impl Close {
             schedule: Schedule {
                 deadline,
                 admission_end: deadline.time,
+                measured_end: deadline.time,
                 grace,
             },
             meter: UptimeMeter::new(

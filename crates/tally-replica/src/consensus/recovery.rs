@@ -167,15 +167,7 @@ mod tests {
     use super::*;
     use crate::consensus::OrderedBlock;
     use crate::harness::{Harness, create_digest};
-    use crate::{Batch, BatchId, BatchSource, Event, Limits, StoredState};
-
-    struct EmptySource;
-
-    impl BatchSource for EmptySource {
-        fn read_batch(&self, _: &BatchId) -> Option<std::sync::Arc<Batch>> {
-            None
-        }
-    }
+    use crate::{Event, Limits, StoredState};
 
     #[test]
     fn node_reports_its_recovery_until_it_has_the_reported_blocks() {
@@ -207,7 +199,7 @@ mod tests {
         let round = node.create_round();
         (node.replica.shard.execution_mut()).start_restore(&mut node.replica.context, &round);
         node.poll();
-        let output = (node.jobs.pop().unwrap()).run(&EmptySource, &mut *node.replica.context.rng);
+        let output = (node.jobs.pop().unwrap()).run(&(), &mut *node.replica.context.rng);
         node.replica.handle_event(node.now, Event::JobDone(output));
         let block = OrderedBlock {
             height: 5,

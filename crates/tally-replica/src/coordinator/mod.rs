@@ -141,6 +141,7 @@ impl Coordinator {
             round: self.get_round(),
             ordered_close_time: self.extension_preview.close_time(),
             opened_at: None,
+            claim_deadline: None,
             result: self.decryption.result.clone().or_else(stored_result),
         }
     }

@@ -309,3 +309,6 @@ impl ShardTracker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,15 +8,7 @@ use tally_protocol::{Carrier, Lane, Proposal, PublicKey, Statement};
 
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
-use crate::{Batch, BatchSource, Event, Message};
-
-struct EmptySource;
-
-impl BatchSource for EmptySource {
-    fn read_batch(&self, _: &BatchId) -> Option<Arc<Batch>> {
-        None
-    }
-}
+use crate::{Batch, Event, Message};
 
 /// Prints the elapsed time, which includes waiting for other threads.
 #[expect(
@@ -56,7 +48,7 @@ fn create_proposal(node: &Harness) -> SignedProposal {
 /// Runs the node's jobs, and times what its thread does with their outputs.
 fn finish_jobs(node: &mut Harness) {
     while let Some(job) = node.jobs.pop() {
-        let output = job.run(&EmptySource, &mut *node.replica.context.rng);
+        let output = job.run(&(), &mut *node.replica.context.rng);
         time_step("take a job's output", || {
             node.replica.handle_event(node.now, Event::JobDone(output));
             node.poll();
@@ -106,7 +98,7 @@ fn measure_opening() {
         }) {
             node.poll();
             let job = node.jobs.pop().expect("the ledger waits for a job");
-            job.run(&EmptySource, &mut *node.replica.context.rng);
+            job.run(&(), &mut *node.replica.context.rng);
             ledger.handle_indexed_roster(digest);
         }
     }

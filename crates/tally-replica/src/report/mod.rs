@@ -5,6 +5,8 @@
 //! A host passes a report on whenever it differs from the last one, and to each new receiver.
 
 mod codec;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;

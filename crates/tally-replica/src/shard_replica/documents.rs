@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tally_protocol::{
     Certificate, Checkpoint, NodeId, NodeSet, PublishedResult, RoundStatus, Signed,
-    StatusCertificate, VerifiedRound,
+    StatusCertificate, Timestamp, VerifiedRound,
 };
 
 use crate::context::Context;
@@ -108,6 +108,14 @@ impl Documents {
     /// Returns [`Heartbeat::status`](crate::Heartbeat::status), which shows peers what they can ask for.
     pub fn get_signed_status(&self) -> Option<Arc<Signed<RoundStatus>>> {
         Some(self.certificate.as_ref()?.1.clone())
+    }
+
+    /// Returns the earliest claim deadline in the certificate, which is not after an honest coordinator's.
+    pub fn get_claim_deadline(&self) -> Option<Timestamp> {
+        let statuses = self.certificate()?.0.iter();
+        statuses
+            .map(|signed| signed.statement.claim_deadline)
+            .min()?
     }
 
     pub fn result(&self) -> Option<&Arc<PublishedResult>> {

@@ -2,7 +2,11 @@
 
 mod certifier;
 mod documents;
+#[cfg(test)]
+pub(crate) mod fixture;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -307,6 +311,7 @@ impl ShardReplica {
             terms: Some((self.round.certified().manifest.clone(), self.close_time)),
             round: Some(self.round.clone()),
             opened_at: Some(self.opened_at),
+            claim_deadline: self.documents.get_claim_deadline(),
             result: self.documents.result().cloned(),
             ..RoundState::default()
         };
