@@ -17,7 +17,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::api::Phase;
 use tally_protocol::{
-    Decision, Digest, Directive, ItemKind, Manifest, PublishedResult, Timestamp, VerifiedRound,
+    Decision, Digest, Directive, ItemKind, LaneIndex, Manifest, PublishedResult, Timestamp,
+    VerifiedRound,
 };
 
 use crate::Deadline;
@@ -184,6 +185,8 @@ pub(crate) struct ShardStatus {
     pub is_resuming: bool,
     /// The height of a block whose verification contradicts its imported or restored outcomes.
     pub diverged_height: Option<u64>,
+    /// A lane whose total differs from its accepted bids.
+    pub mismatched_lane: Option<LaneIndex>,
 }
 
 impl ShardStatus {
@@ -199,6 +202,7 @@ impl ShardStatus {
             unverified_count: self.unverified_count + other.unverified_count,
             is_resuming: self.is_resuming || other.is_resuming,
             diverged_height: self.diverged_height.or(other.diverged_height),
+            mismatched_lane: self.mismatched_lane.or(other.mismatched_lane),
         }
     }
 }

@@ -44,7 +44,7 @@ pub(crate) struct ShardTracker {
     round: Arc<VerifiedRound>,
     /// The latest report of this firm's replica of each shard, and the monotonic time of its arrival.
     reports: BTreeMap<ShardIndex, (ShardReport, Duration)>,
-    /// The sum of the replicas' statuses when all of them were last running and caught up.
+    /// The sum of the replicas' statuses when all of them were last running and current.
     counts: ShardStatus,
     /// The decisions that those replicas have reported in this run.
     reported: BTreeSet<(ShardIndex, Decision)>,
@@ -80,13 +80,14 @@ impl ShardTracker {
     }
 
     /// Returns the sum of the firm's replicas' statuses. The counts of items stand still while a replica is
-    /// down or catches up, since another firm's sum would then reveal the count of that shard.
+    /// down, cut off or behind, since another firm's sum would then reveal the count of that shard.
     pub fn get_status(&self) -> ShardStatus {
         let current = self.sum_statuses();
         ShardStatus {
             claim_deadline: current.claim_deadline,
             is_resuming: current.is_resuming,
             diverged_height: current.diverged_height,
+            mismatched_lane: current.mismatched_lane,
             ..self.counts
         }
     }
@@ -138,11 +139,10 @@ impl ShardTracker {
         let draft = &report.summaries[ItemKind::Bid as usize].summary;
         self.summaries.set_draft(shard, draft.0.clone());
         self.reports.insert(shard, (report, context.now.monotonic));
-        let sum = self.sum_statuses();
-        if !sum.is_resuming
-            && (self.round.list_shards()).all(|shard| self.is_running(context, shard))
-        {
-            self.counts = sum;
+        let is_current =
+            |shard| self.is_running(context, shard) && self.reports[&shard].0.is_current;
+        if self.round.list_shards().all(is_current) {
+            self.counts = self.sum_statuses();
         }
     }
 

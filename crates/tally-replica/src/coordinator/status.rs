@@ -195,7 +195,7 @@ impl Coordinator {
     fn get_halt_alarm(&self, shard: &ShardStatus) -> Option<Alarm> {
         let cause = match (
             shard.diverged_height,
-            self.decryption.partial.mismatched_lane,
+            (self.decryption.partial.mismatched_lane).or(shard.mismatched_lane),
         ) {
             (Some(height), _) => {
                 format!("its verdicts on block {height} differ from the recorded outcomes")

@@ -169,7 +169,13 @@ impl ShardReport {
     /// Returns the encoding, in pieces to be concatenated. It omits the large parts that `previous` has.
     pub fn encode(&self, previous: Option<&Self>) -> Vec<Bytes> {
         let (previous, mut writer) = (previous.cloned().unwrap_or_default(), Writer::default());
-        let header = (self.round_id, self.refresh_count, self.close, self.status);
+        let header = (
+            self.round_id,
+            self.refresh_count,
+            self.is_current,
+            self.close,
+            self.status,
+        );
         writer.write_bytes(encode_versioned(&header));
         for (report, previous) in self.summaries.iter().zip(&previous.summaries) {
             writer.write_part(&report.summary, &previous.summary, |writer, summary| {
@@ -188,6 +194,7 @@ impl ShardReport {
         (
             report.round_id,
             report.refresh_count,
+            report.is_current,
             report.close,
             report.status,
         ) = decode_versioned(&reader.read_bytes()?)?;

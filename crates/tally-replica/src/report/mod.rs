@@ -123,6 +123,8 @@ pub struct ShardReport {
     pub(crate) round_id: RoundId,
     /// Counts the refreshes of `status`, so that the report of a running replica keeps changing.
     pub(crate) refresh_count: u64,
+    /// Whether the replica has a quorum and about its peers' height, so that its counts follow the shard's.
+    pub(crate) is_current: bool,
     pub(crate) close: Option<CloseReport>,
     pub(crate) status: ShardStatus,
     /// Indexed by [`ItemKind`].

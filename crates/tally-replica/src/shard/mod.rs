@@ -123,6 +123,7 @@ impl Shard {
             unverified_count: self.execution.unverified_count(),
             is_resuming: self.is_resuming,
             diverged_height: self.execution.diverged_height,
+            mismatched_lane: self.summarizer.mismatched_lane,
         }
     }
 

@@ -34,6 +34,9 @@ use crate::{
     ShardReport, StoredState, Write,
 };
 
+/// A replica that is more blocks than this behind a weak quorum is not [current](ShardReport::is_current).
+const MAX_BLOCK_LAG: u64 = 4;
+
 /// One firm's replica of one shard, for one round that has several.
 ///
 /// A host drives it like a [`Replica`](crate::Replica), and also carries the reports between the two. It
@@ -360,6 +363,11 @@ impl ShardReplica {
             self.next_refresh = self.context.now.monotonic + REFRESH_INTERVAL;
             self.report.refresh_count += 1;
             self.report.status = self.shard.get_status();
+            let (log, max_height) = (&self.log, self.log.consensus.height() + MAX_BLOCK_LAG);
+            let ahead = log.peers.select(|heartbeat| heartbeat.height > max_height);
+            self.report.is_current = log.connectivity.has_quorum
+                && ahead.len() < self.context.committee().weak_quorum()
+                && !self.report.status.is_resuming;
         }
     }
 

@@ -183,25 +183,25 @@ fn hold_runs_only_once_every_shard_has_decided_on_its_outage() {
 }
 
 #[test]
-fn counts_change_only_while_every_replica_is_running_and_caught_up() {
+fn counts_change_only_while_every_replica_is_running_and_current() {
     let mut fixture = Fixture::new();
-    for (delay_ms, shard, accepted_bid_count, is_resuming, expected) in [
-        (0, 0, 5, false, 0),
-        (0, 1, 7, false, 12),
-        (1_000, 0, 6, false, 12),
-        (0, 1, 0, true, 12),
-        (0, 1, 9, false, 15),
+    for (delay_ms, shard, accepted_bid_count, is_current, expected) in [
+        (0, 0, 5, true, 0),
+        (0, 1, 7, true, 12),
+        (1_000, 0, 6, true, 12),
+        (0, 1, 0, false, 12),
+        (0, 1, 9, true, 15),
     ] {
         fixture.advance_time(delay_ms);
         let status = ShardStatus {
             accepted_bid_count,
-            is_resuming,
             ..ShardStatus::default()
         };
         fixture.receive_report(
             shard,
             ShardReport {
                 status,
+                is_current,
                 ..ShardReport::default()
             },
         );
