@@ -58,9 +58,7 @@ impl Client {
         let mut states = Vec::from_iter(Some(self.node).zip(storage.get_abandonment(round)));
         let mut offers = Vec::new();
         for (&peer, report) in &reports.by_peer {
-            let Some(report) = &report.abandonment else {
-                continue;
-            };
+            let report = &report.abandonment;
             if let Some(checkpoint) = report.checkpoint.clone()
                 && checkpoint.statement.round == round
                 && checkpoint.verify(&chain).is_ok()

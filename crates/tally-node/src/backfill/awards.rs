@@ -169,7 +169,7 @@ impl Client {
         (inventory.awards.lock().published).extend(published.map(|(round, _)| round));
         // A peer that fails is not asked for further rounds, so it costs at most one timeout.
         let mut failed = NodeSet::default();
-        let mut responders = self.find_responders(reporters);
+        let mut responders = reporters;
         for (round, peers) in offers.into_iter().rev() {
             let has_quorum = self.backfill_selection(round, &mut responders);
             let restore = || {
@@ -196,7 +196,7 @@ impl Client {
                 tracing::error!(%round, "no peer supplies the awards; the exchange must post them again");
             }
         }
-        self.is_quorum(responders.live.len())
+        self.is_quorum(responders.len())
     }
 
     fn restore_awards(&self, id: RoundId, peer: NodeId) -> Result<()> {

@@ -92,13 +92,11 @@ impl Client {
 
     /// Tries once to restore what each round lacks, and returns whether a quorum has answered.
     fn backfill_rounds(&self) -> bool {
-        let (inventory, mut responders) = (&self.inventory, None);
+        let (inventory, mut responders) = (&self.inventory, self.peers);
         for round in inventory.list_rounds().take_while(|_| !self.is_stopping()) {
             let mut reports = None;
             if inventory.is_coordinator() && inventory.storage.can_be_abandoned(round) {
-                let responders =
-                    *responders.get_or_insert_with(|| self.find_responders(self.peers));
-                let reports = reports.insert(self.collect_reports(round, responders));
+                let reports = reports.insert(self.collect_reports(round, &mut responders));
                 match self.backfill_abandonment(round, reports) {
                     Ok(false) => {}
                     Ok(true) => _ = inventory.update_state(round),
@@ -117,10 +115,8 @@ impl Client {
                 let Some(state) = inventory.get_round_state(round).filter(is_needed) else {
                     continue;
                 };
-                let responders =
-                    *responders.get_or_insert_with(|| self.find_responders(self.peers));
                 let reports =
-                    reports.get_or_insert_with(|| self.collect_reports(round, responders));
+                    reports.get_or_insert_with(|| self.collect_reports(round, &mut responders));
                 match part {
                     Part::Archive => self.backfill_archive(round, &state, reports),
                     Part::Outcomes => self.backfill_outcomes(round, &state, reports),
@@ -128,16 +124,16 @@ impl Client {
                 }
             }
         }
-        responders.is_none_or(|responders| self.is_quorum(responders.live.len()))
+        self.is_quorum(responders.len())
     }
 
-    /// Makes one attempt at `part`, which `holders` offer. `possible_holders` are of release 0.3.0, and
-    /// cannot say whether they have it. `restore` returns whether it has changed the round's files.
+    /// Makes one attempt at `part`, which `holders` offer. `restore` returns whether it has changed the
+    /// round's files.
     pub fn attempt_part(
         &self,
         round: RoundId,
         part: Part,
-        (reports, holders, possible_holders): (&Reports, NodeSet, NodeSet),
+        (reports, holders): (&Reports, NodeSet),
         restore: impl FnOnce() -> Result<bool>,
     ) {
         let (inventory, name) = (&self.inventory, part.name());
@@ -147,7 +143,7 @@ impl Client {
                 .is_some_and(|state| state.is_missing(part))
         };
         let offers = Offers {
-            holder_count: holders.len().max(possible_holders.len().min(1)),
+            holder_count: holders.len(),
             has_quorum: reports.has_quorum,
             has_absent_source: is_missing() && reports.by_peer.len() < self.peers.len(),
         };

@@ -18,20 +18,15 @@ impl Client {
         let manifest_holders =
             reports.select_by_summary(|other| other.has_manifest && !own.has_manifest);
         let holders = reports.select_by_summary(|other| other.has_documents && !own.has_documents);
-        let possible_holders =
-            reports.select_peers(|report| report.summary.is_none() && !own.has_documents);
         let ending_holders = reports.select_by_summary(|other| other.has_ending && !own.has_ending);
         // `backfill_abandonment` has just failed to fetch what these offer.
         let abandoned_holders = reports.select_peers(|report| {
-            (report.abandonment.as_ref()).is_some_and(|other| {
-                self.inventory.storage.is_abandoned(round)
-                    && other.documents > state.abandoned_documents
-            })
+            self.inventory.storage.is_abandoned(round)
+                && report.abandonment.documents > state.abandoned_documents
         });
         let offers = (
             reports,
             (manifest_holders.union(holders)).union(ending_holders.union(abandoned_holders)),
-            possible_holders,
         );
         self.attempt_part(round, Part::Documents, offers, || {
             self.restore_block_count(round, reports)?;
@@ -40,7 +35,7 @@ impl Client {
                     self.restore_documents(round, peer, requires_manifest, reports.end_time)
                 })
             };
-            let other_sources = holders.union(possible_holders).difference(manifest_holders);
+            let other_sources = holders.difference(manifest_holders);
             let has_new_documents =
                 try_sources(manifest_holders, true) || try_sources(other_sources, false);
             let restore_ending = |peer| self.restore_ending(round, peer);

@@ -36,17 +36,9 @@ impl Client {
         let holders = reports.select_by_summary(|summary| {
             (summary.outcomes).is_some_and(|other| other.certified_count > own_count)
         });
-        let has_only_summaries = reports
-            .by_peer
-            .values()
-            .all(|report| report.summary.is_some());
-        let possible_holders = reports.select_peers(|report| {
-            report.summary.is_none() && matches!(report.archive, ArchiveState::Complete { .. })
-        });
-        let offers = (reports, holders, possible_holders);
-        self.attempt_part(round, Part::Outcomes, offers, || {
+        self.attempt_part(round, Part::Outcomes, (reports, holders), || {
             let is_futile = !(state.requires_outcomes && reports.has_quorum) && own_count == 0;
-            if reports.by_peer.is_empty() || is_futile && holders.is_empty() && has_only_summaries {
+            if reports.by_peer.is_empty() || is_futile && holders.is_empty() {
                 return Ok(false);
             }
             let stored = self.inventory.storage.open_ended_round(round)?;
@@ -86,7 +78,7 @@ impl Client {
             return Ok(false);
         }
         let (peers, mut reporters) = (
-            reports.select_by_summary(|_| true),
+            reports.select_peers(|_| true),
             BTreeMap::<u32, usize>::new(),
         );
         for (_, reply) in self.ask_peers(peers, round, Query::BlockCount, STATE_TIMEOUT) {
@@ -149,17 +141,7 @@ impl Repair<'_> {
     /// Returns whether the list of `peer` is intact, and this node now has all of it.
     fn merge_list(&mut self, peer: NodeId, reports: &Reports) -> Result<bool> {
         let own = self.merger.get_summary();
-        let Some(summary) = reports.by_peer[&peer].summary else {
-            // This peer's list has no gaps, so it equals an intact one with the same last block.
-            let start = if own.is_intact {
-                own.certified_count.saturating_sub(1)
-            } else {
-                0
-            };
-            let (end, own) = (self.fetch_blocks(peer, start)?, self.merger.get_summary());
-            return Ok(own.is_intact && end == Some(own.certified_count));
-        };
-        let Some(other) = summary.outcomes else {
+        let Some(other) = reports.by_peer[&peer].summary.outcomes else {
             return Ok(false);
         };
         if other.certified_count > own.certified_count && own.certified_count > 0 {

@@ -1,6 +1,4 @@
 //! The content of [`tally_replica::Message::BackfillRequest`] and of its reply.
-//!
-//! New variants go last. A node ignores a query that it cannot decode.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
@@ -16,9 +14,6 @@ pub(super) const REPLY_SIZE: usize = 4 << 20;
 pub(super) const MAX_REQUESTED_BATCHES: usize = 1024;
 pub(super) const MAX_REQUESTED_SIGNATURES: usize = 1024;
 pub(super) const MAX_REQUEST_SIZE: usize = 64 << 10;
-/// No round has this number. [`Query::Awarded`] for it gets [`Reply::Summary`], except from release 0.3.0.
-/// So a lost reply is never taken for a query that the peer does not know.
-pub(super) const VERSION_PROBE_ROUND: RoundId = RoundId(0);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Request {
@@ -30,7 +25,7 @@ pub(super) struct Request {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Query {
-    State,
+    Report,
     /// The encoded plan and checkpoint, from this offset on.
     Plan(u32),
     Batches(Vec<BatchId>),
@@ -45,14 +40,11 @@ pub(super) enum Query {
     Openings,
     /// The committees that the receiver knows.
     Chain,
-    /// Release 0.3.0 knows neither this query nor the later ones.
-    Summary,
     Ending,
     /// The receiver's signatures on the roots of the blocks at these heights.
     OutcomeSignatures(Vec<u64>),
     /// The exchange's selection of re-listed lanes.
     Selection,
-    Abandonment,
     /// Like [`Self::Documents`], for an abandoned round and so without a checkpoint.
     AbandonedDocuments(u32),
     /// The final number of blocks with outcomes.
@@ -62,7 +54,9 @@ pub(super) enum Query {
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Reply {
-    State(ArchiveState),
+    /// The sender does not have what the query asks for.
+    Unavailable,
+    Report(Box<Report>),
     Plan(Vec<u8>),
     /// The first of the requested batches that the sender can read.
     Batches(Vec<Vec<u8>>),
@@ -73,13 +67,19 @@ pub(super) enum Reply {
     Openings(Vec<u8>),
     /// The text of a committee file.
     Chain(String),
-    Summary(RoundSummary),
     Ending(Box<PublishedEnding>),
     /// The sender's number in the round's committee, and one entry per requested height.
     OutcomeSignatures(NodeId, Vec<Option<Signature>>),
     Selection(Box<SelectionState>),
-    Abandonment(Box<AbandonmentReport>),
     BlockCount(Option<u32>),
+}
+
+/// What a node has of an ended round.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Report {
+    pub archive: ArchiveState,
+    pub summary: RoundSummary,
+    pub abandonment: AbandonmentReport,
 }
 
 /// What a node knows about the end of an earlier committee's round.

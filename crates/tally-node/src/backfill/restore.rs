@@ -67,8 +67,7 @@ impl Client {
         let sources: NodeSet = groups.iter().flat_map(|group| group.iter()).collect();
         let is_past_period = self.inventory.has_expired(reports.end_time);
         let exporters = reports.select_peers(|report| {
-            report.archive == ArchiveState::Expired
-                || is_past_period && report.summary.is_some_and(|summary| summary.is_exported)
+            report.archive == ArchiveState::Expired || is_past_period && report.summary.is_exported
         });
         let has_no_source = sources.is_empty() && reports.by_peer.len() == self.peers.len();
         let is_exported = match exporters.len() >= self.inventory.committee.weak_quorum() {
@@ -83,8 +82,7 @@ impl Client {
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
         groups.retain(|_| availability == Availability::Complete);
         let holders = groups.iter().flat_map(|group| group.iter()).collect();
-        let offers = (reports, holders, NodeSet::default());
-        self.attempt_part(round, Part::Archive, offers, || {
+        self.attempt_part(round, Part::Archive, (reports, holders), || {
             if has_expired && state.archive == ArchiveState::Missing {
                 return self.inventory.storage.mark_expired(round).map(|()| true);
             } else if state.archive == ArchiveState::Expired

@@ -1,34 +1,33 @@
 //! Restores the exchange's selection of re-listed lanes, for a round whose awards this node lacks.
 
 use anyhow::Result;
-use tally_protocol::{Committee, Digest, NodeId, RoundId, SelectionState, Statement};
+use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, SelectionState, Statement};
 
 use super::attempts::Part;
-use super::client::{Client, STATE_TIMEOUT};
+use super::client::Client;
 use super::protocol::{Query, Reply};
-use super::reports::Responders;
 
 impl Client {
     /// Merges the selection that `responders` have for `round`, and removes those that time out. Returns
     /// whether this node has merged a quorum's, or cannot have any because no peer supplies the checkpoint.
-    pub(super) fn backfill_selection(&self, round: RoundId, responders: &mut Responders) -> bool {
+    pub(super) fn backfill_selection(&self, round: RoundId, responders: &mut NodeSet) -> bool {
         let storage = &self.inventory.storage;
         let Some(checkpoint) = storage.get_checkpoint(round) else {
             return self.inventory.attempts.is_lost(round, Part::Documents)
-                && self.is_quorum(responders.live.len());
+                && self.is_quorum(responders.len());
         };
         let chain = storage.get_chain();
         let committee = chain.get_round_committee(round);
-        let replies = self.ask_peers(responders.upgraded, round, Query::Selection, STATE_TIMEOUT);
-        let answered = replies.iter().map(|(peer, _)| *peer).collect();
-        let silent = responders.upgraded.difference(answered);
-        (responders.live, responders.upgraded) = (responders.live.difference(silent), answered);
+        let replies = self.ask_responders(responders, round, Query::Selection);
         let digest = checkpoint.statement.get_digest(committee);
         let result = self.merge_selections(round, committee, digest, &replies);
         if let Err(error) = &result {
             tracing::warn!(%round, error = format!("{error:#}"), "cannot restore a round's selection of re-listed lanes");
         }
-        result.is_ok() && self.is_quorum(responders.live.len())
+        let states = replies
+            .iter()
+            .filter(|(_, reply)| matches!(reply, Reply::Selection(_)));
+        result.is_ok() && self.is_quorum(states.count())
     }
 
     /// Applies the requests in `replies` as if the exchange had sent them, in the order of their ballots.

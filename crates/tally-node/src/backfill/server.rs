@@ -16,8 +16,8 @@ use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
 use super::abandonment::select_abandoned_documents;
 use super::documents::select_documents;
 use super::protocol::{
-    AbandonmentReport, ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Request,
-    RoundSummary, VERSION_PROBE_ROUND,
+    AbandonmentReport, ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Report,
+    Request, RoundSummary,
 };
 use super::{Inventory, SendMessage};
 use crate::storage::{AwardStore, EndedRound, Storage};
@@ -31,6 +31,24 @@ struct OpenRound {
     encoded_plan: Vec<u8>,
     /// The outcomes, and the indices of their certified blocks.
     outcomes: OnceCell<(StoredOutcomes, Vec<u32>)>,
+}
+
+impl Inventory {
+    fn create_report(&self, round: RoundId) -> Option<Report> {
+        let (storage, state) = (&self.storage, self.get_round_state(round)?);
+        Some(Report {
+            archive: self.get_state(round)?,
+            summary: RoundSummary {
+                is_exported: matches!(storage.is_exported(round), Ok(true)),
+                ..state.summary
+            },
+            abandonment: AbandonmentReport {
+                checkpoint: storage.get_checkpoint(round),
+                state: storage.get_abandonment(round),
+                documents: state.abandoned_documents,
+            },
+        })
+    }
 }
 
 /// Signs `roots`, which this node has executed or has seen certified, if its `key` is in `committee`.
@@ -53,9 +71,8 @@ pub(super) fn run(
         let mut server = Server::default();
         let later = std::iter::from_fn(|| requests.recv_timeout(IDLE_TIMEOUT).ok());
         for (peer, bytes) in std::iter::once(first).chain(later) {
-            if let Ok(request) = borsh::from_slice::<Request>(&bytes)
-                && let Some(reply) = server.answer_request(inventory, &request)
-            {
+            if let Ok(request) = borsh::from_slice::<Request>(&bytes) {
+                let reply = server.answer_request(inventory, &request);
                 send_message(
                     peer.into(),
                     Message::BackfillReply(encode(&(request.nonce, reply))),
@@ -83,7 +100,11 @@ fn slice_plan(encoded_plan: &[u8], offset: u32) -> Option<Reply> {
 }
 
 impl Server {
-    pub fn answer_request(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
+    pub fn answer_request(&mut self, inventory: &Inventory, request: &Request) -> Reply {
+        (self.read_reply(inventory, request)).unwrap_or(Reply::Unavailable)
+    }
+
+    fn read_reply(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
         let (storage, round) = (&*inventory.storage, request.round);
         let change_count = inventory.change_count.load(Ordering::Relaxed);
         if self.change_count != change_count {
@@ -92,14 +113,8 @@ impl Server {
                 ..Self::default()
             };
         }
-        let reply = match request.query {
-            Query::Summary => Some(Reply::Summary(RoundSummary {
-                is_exported: matches!(storage.is_exported(round), Ok(true)),
-                ..inventory.get_round_state(round)?.summary
-            })),
-            Query::Awarded if round == VERSION_PROBE_ROUND => {
-                Some(Reply::Summary(RoundSummary::default()))
-            }
+        match request.query {
+            Query::Report => Some(Reply::Report(inventory.create_report(round)?.into())),
             Query::Ending => self.read_ending(storage, round),
             Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
             Query::Selection => Some(Reply::Selection(storage.read_selection(round).ok()?.into())),
@@ -109,13 +124,6 @@ impl Server {
                 Some(Reply::Awarded(awarded.collect()))
             }
             Query::Documents(offset) => self.read_documents(storage, round, offset),
-            Query::Abandonment => Some(Reply::Abandonment(Box::new(AbandonmentReport {
-                checkpoint: storage.get_checkpoint(round),
-                state: storage.get_abandonment(round),
-                documents: (inventory.get_round_state(round))
-                    .map(|state| state.abandoned_documents)
-                    .unwrap_or_default(),
-            }))),
             Query::AbandonedDocuments(offset) => {
                 self.read_abandoned_documents(storage, round, offset)
             }
@@ -123,8 +131,7 @@ impl Server {
             Query::Notices(start) => self.read_notices(storage, round, start),
             Query::Openings => storage.read_openings(round).ok()?.map(Reply::Openings),
             _ => self.read_archive_part(inventory, request),
-        };
-        reply.or_else(|| inventory.get_state(round).map(Reply::State))
+        }
     }
 
     fn read_documents(&mut self, storage: &Storage, round: RoundId, offset: u32) -> Option<Reply> {
@@ -188,8 +195,7 @@ impl Server {
 
     fn read_archive_part(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
         let state = inventory.get_state(request.round)?;
-        if matches!(request.query, Query::State) || !matches!(state, ArchiveState::Complete { .. })
-        {
+        if !matches!(state, ArchiveState::Complete { .. }) {
             return None;
         }
         let OpenRound {

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,6 +32,10 @@ pub(crate) struct ShardUpdate {
     /// The known committees, as a committee file.
     chain: String,
     rounds: Vec<RoundUpdate>,
+    /// The coordinator's [`Inventory::pending_close`], which a slot without a replica does not know.
+    pending_close: Option<Timestamp>,
+    /// Its [`Inventory::round_trip`] and [`Inventory::max_round_trip`], in milliseconds.
+    round_trips_ms: [u64; 2],
 }
 
 /// An ended round that has used the shard.
@@ -102,12 +107,21 @@ impl Inventory {
             }
         }
         let chain = String::from_utf8(storage.get_chain_text().into())?;
-        Ok(ShardUpdate { chain, rounds })
+        Ok(ShardUpdate {
+            chain,
+            rounds,
+            pending_close: *self.pending_close.lock(),
+            round_trips_ms: [&self.round_trip, &self.max_round_trip]
+                .map(|time| time.lock().as_millis() as u64),
+        })
     }
 
     /// Stores what is new in `update`, in a slot or in a further machine's own directories.
     pub fn apply_update(&self, update: &ShardUpdate) -> Result<ShardState> {
         let (storage, _guard) = (&self.storage, self.update_lock.lock());
+        *self.pending_close.lock() = update.pending_close;
+        [*self.round_trip.lock(), *self.max_round_trip.lock()] =
+            update.round_trips_ms.map(Duration::from_millis);
         if storage.get_chain_text() != update.chain {
             let known = Committee::from_toml(&update.chain)?;
             storage.update_chain(|chain| {

@@ -94,7 +94,7 @@ fn start_delayed_backfill(
             };
             let request: Request = borsh::from_slice(&bytes).unwrap();
             for peer in peers.iter() {
-                let mut reply = Server::default().answer_request(&source, &request).unwrap();
+                let mut reply = Server::default().answer_request(&source, &request);
                 alter_reply(&mut reply);
                 let delay = get_delay(&reply);
                 let (receiver, bytes) = (receiver.clone(), encode(&(request.nonce, reply)));
@@ -227,8 +227,8 @@ fn archive_that_no_peer_has_is_lost_or_expired() {
         (ArchiveState::Expired, ArchiveState::Expired),
     ] {
         assert_eq!(
-            run_backfill("0.1.0", move |reply| if let Reply::State(state) = reply {
-                *state = peer_state
+            run_backfill("0.1.0", move |reply| if let Reply::Report(report) = reply {
+                report.archive = peer_state
             }),
             (expected, false, false)
         );
@@ -241,7 +241,7 @@ fn forged_or_incomplete_awards_of_an_expired_round_are_discarded() {
     let flag = has_valid_openings.clone();
     let result = run_backfill("0.2.0", move |reply| {
         match (reply, fault_count.load(Ordering::Relaxed)) {
-            (Reply::State(state), _) => return *state = ArchiveState::Expired,
+            (Reply::Report(report), _) => return report.archive = ArchiveState::Expired,
             (Reply::Plan(bytes), 0) => {
                 let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
                     borsh::from_slice(bytes).unwrap();
@@ -276,7 +276,7 @@ fn documents_do_not_replace_a_plan_that_cannot_be_read() {
     std::os::unix::fs::symlink(&path, &path).unwrap();
     let (sender, plans) = unbounded();
     let _backfill = start_backfill(source, &target, move |reply| match reply {
-        Reply::State(state) => *state = ArchiveState::Missing,
+        Reply::Report(report) => report.archive = ArchiveState::Missing,
         Reply::Plan(_) => _ = sender.send(()),
         _ => {}
     });
@@ -328,17 +328,6 @@ fn notices_that_were_not_published_are_written_again() {
     assert!(file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH);
 }
 
-/// Such peers know no summary.
-#[test]
-fn peers_of_the_previous_release_supply_the_outcomes() {
-    let (_, is_restored, has_awards) = run_backfill_without(Some("outcomes"), "0.3.0", |reply| {
-        if matches!(reply, Reply::Summary(_)) {
-            *reply = Reply::Awarded(Vec::new());
-        }
-    });
-    assert!(is_restored && has_awards);
-}
-
 #[test]
 fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired() {
     let directory = tempfile::tempdir().unwrap();
@@ -353,7 +342,9 @@ fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired(
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let observed = target.clone();
     let _backfill = start_backfill(source, &target, move |reply| match reply {
-        Reply::State(state) if !observed.is_expired(ROUND) => *state = ArchiveState::Expired,
+        Reply::Report(report) if !observed.is_expired(ROUND) => {
+            report.archive = ArchiveState::Expired
+        }
         Reply::Batches(_) => assert!(
             observed
                 .find_pending()
@@ -444,8 +435,8 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
     target.committee = Committee::new(file).unwrap();
     let (target, reply_count) = (Arc::new(target), AtomicUsize::new(0));
     let _backfill = start_backfill(source, &target, move |reply| match reply {
-        Reply::Summary(summary) if reply_count.fetch_add(1, Ordering::Relaxed) % 2 == 1 => {
-            summary.outcomes = None
+        Reply::Report(report) if reply_count.fetch_add(1, Ordering::Relaxed) % 2 == 1 => {
+            report.summary.outcomes = None
         }
         _ => {}
     });
@@ -469,7 +460,7 @@ fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
     let round_trip = Duration::from_secs(8);
     *target.round_trip.lock() = round_trip;
     let get_delay = move |reply: &Reply| match reply {
-        Reply::State(_) => round_trip,
+        Reply::Report(_) => round_trip,
         _ => Duration::ZERO,
     };
     let _backfill = start_delayed_backfill(source, &target, get_delay, |_| {});
@@ -528,8 +519,8 @@ fn exported_archive_that_no_peer_has_is_expired_within_the_period() {
     let [source, target] = create_source_and_target(directory.path());
     target.storage.mark_exported(ROUND, "elsewhere").unwrap();
     let _backfill = start_backfill(source, &target, |reply| {
-        if let Reply::State(state) = reply {
-            *state = ArchiveState::Missing;
+        if let Reply::Report(report) = reply {
+            report.archive = ArchiveState::Missing;
         }
     });
     wait_until(|| target.find_pending().is_none());
@@ -545,16 +536,18 @@ fn lost_archive_is_restored_from_peers_beyond_the_round_trip_time_of_a_quorum() 
     let observed = target.clone();
     // Near peers without the archive answer until it counts as lost. Only distant ones have it.
     let get_delay = move |reply: &Reply| match reply {
-        Reply::State(ArchiveState::Complete { .. }) => round_trip,
+        Reply::Report(report) if matches!(report.archive, ArchiveState::Complete { .. }) => {
+            round_trip
+        }
         _ => Duration::ZERO,
     };
     let has_been_lost = AtomicBool::new(false);
     let _backfill = start_delayed_backfill(source, &target, get_delay, move |reply| {
         let is_lost = observed.get_state(ROUND) == Some(ArchiveState::Lost);
         if !(has_been_lost.fetch_or(is_lost, Ordering::Relaxed) || is_lost)
-            && let Reply::State(state) = reply
+            && let Reply::Report(report) = reply
         {
-            *state = ArchiveState::Missing;
+            report.archive = ArchiveState::Missing;
         }
     });
     wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
@@ -597,7 +590,8 @@ fn lost_summaries_keep_the_ending_of_an_expired_round_pending() {
     let deletion = (source.storage).delete_expired_rounds(Duration::ZERO, Timestamp(0) + CENTURY);
     assert!(deletion.unwrap());
     source.update_state(ROUND);
-    let is_lost = |reply: &Reply| matches!(reply, Reply::Summary(summary) if summary.has_ending);
+    let is_lost =
+        |reply: &Reply| matches!(reply, Reply::Report(report) if report.summary.has_ending);
     run_backfill_with_lost_replies(source, &target, is_lost, |_| {});
     assert!(target.storage.read_ending(ROUND).unwrap().is_some());
 }
@@ -612,14 +606,13 @@ fn lost_replies_keep_the_selection_of_an_unawarded_round_pending() {
 }
 
 #[test]
-fn failed_transfer_from_peers_of_the_previous_release_keeps_the_documents_pending() {
+fn failed_transfer_keeps_the_documents_pending() {
     let directory = tempfile::tempdir().unwrap();
     let [source, target] = create_source_and_target(directory.path());
     std::fs::remove_file(directory.path().join("source/data/round-1/lane-openings")).unwrap();
     let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
     let _backfill = start_backfill(source, &target, move |reply| match reply {
-        Reply::Summary(_) => *reply = Reply::Awarded(Vec::new()),
-        Reply::State(state) => *state = ArchiveState::Expired,
+        Reply::Report(report) => report.archive = ArchiveState::Expired,
         Reply::Plan(bytes) => {
             _ = sender.send(observed.find_pending());
             bytes.clear();
@@ -652,7 +645,7 @@ fn lost_replies_keep_the_manifest_of_an_abandoned_round_pending() {
     (source.storage.store_abandonment(round, state, Timestamp(0))).unwrap();
     source.list_rounds().for_each(|id| source.inspect_round(id));
     std::fs::remove_dir_all(roots[1].join("data/round-2")).unwrap();
-    let is_lost = |reply: &Reply| matches!(reply, Reply::Abandonment(_));
+    let is_lost = |reply: &Reply| matches!(reply, Reply::Report(report) if report.abandonment.state.is_some());
     let (observed, plan_count) = (target.clone(), AtomicUsize::new(0));
     run_backfill_with_lost_replies(source, &target, is_lost, move |reply| {
         // Each peer's first transfer fails.

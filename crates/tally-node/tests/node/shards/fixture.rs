@@ -11,8 +11,8 @@ use tally_node::{CoordinatorConfig, MachineConfig, Node, NodeConfig, NodeSetup, 
 use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode, NodeStatus};
 use tally_protocol::key_file::create_key_file;
 use tally_protocol::{
-    Answer, Answers, Item, ItemKind, LaneIndex, Manifest, Motion, Reason, RoundId, ShardIndex,
-    SigningKey, Submission, VerifiedRound,
+    Answer, Answers, Committee, CommitteeFile, Item, ItemKind, LaneIndex, Manifest, Motion, Reason,
+    RoundId, ShardIndex, SigningKey, Submission, VerifiedRound,
 };
 use tally_testnet::local::{ReservedPort, reserve_ports};
 
@@ -138,6 +138,26 @@ impl Network {
             true => self.machines.stop_machine(index).unwrap(),
             false => self.nodes.stop_node(index).unwrap(),
         }
+    }
+
+    /// Stops `process`, and deletes its data and its slots' keys.
+    pub fn erase_disk(&mut self, process: Process) {
+        self.stop_process(process);
+        let config = self.get_config(process);
+        std::fs::remove_dir_all(&config.data_directory).unwrap();
+        for shard in 0..SHARD_COUNT {
+            _ = std::fs::remove_dir_all(config.key_directory.join(format!("shard-{shard}")));
+        }
+    }
+
+    /// Replaces the committee file with one whose first round is 2, after `change`.
+    pub fn replace_committee(&mut self, change: impl FnOnce(&mut CommitteeFile)) {
+        let mut file = self.nodes.committee.file().clone();
+        file.first_round = RoundId(2);
+        change(&mut file);
+        let committee = Committee::new(file).unwrap();
+        std::fs::write(&self.nodes.configs[0].committee, committee.to_toml()).unwrap();
+        self.nodes.committee = committee.continue_chain(&self.nodes.committee);
     }
 
     pub async fn start_all(&mut self) {

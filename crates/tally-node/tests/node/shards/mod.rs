@@ -15,10 +15,12 @@ use tally_protocol::api::ErrorCode;
 use tally_protocol::api::participation::Participation;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::key_file::create_key_file;
 use tally_protocol::{
-    Committee, ItemKind, LaneIndex, Motion, NodeId, Reason, RoundId, ShardIndex, Signed,
-    Submission, VerifiedRound,
+    Digest, ItemKind, LaneIndex, Motion, NodeId, Reason, RoundId, ShardIndex, Signed, Submission,
+    VerifiedRound,
 };
+use tally_replica::ArchivePlan;
 
 use self::fixture::*;
 use crate::committee::{BIDDING_PERIOD, EXCHANGE, TIMEOUT, create_key, wait_until};
@@ -153,6 +155,10 @@ async fn each_request_is_served_by_its_shards_machine_until_the_round_is_cancell
         [1; CARRIERS.end as usize - CARRIERS.start as usize]
     );
     assert_eq!(counts.by_lane, [CARRIERS.len() as u32]);
+    for process in [(0, false), (0, true)] {
+        let get_count = async || Some(network.get_status(process).await?.accepted_bid_count);
+        wait_until(async || get_count().await == Some(CARRIERS.len() as _)).await;
+    }
     // A count without one of the shards would name bidders as absent.
     network.stop_process((0, true));
     assert_eq!(
@@ -281,10 +287,22 @@ async fn archives_join_all_shards_until_retention_deletes_every_slots_bids() {
 }
 
 #[tokio::test]
-async fn ended_round_survives_the_replacement_of_every_machines_disk() {
+async fn ended_round_survives_a_missed_close_and_the_replacement_of_every_machines_disk() {
     let mut network = Network::start().await;
     let (round, bidders) = network.open_round(BIDDING_PERIOD, SECOND).await;
+    network.stop_process((1, true));
+    wait_until(async || {
+        network
+            .get_readiness((1, false))
+            .await
+            .contains("shard 1 of this node is not available")
+    })
+    .await;
+    let archive = network.get((1, false), "/v1/rounds/1/archive").await;
+    assert_eq!(archive, Err(ErrorCode::NotAvailable));
+    network.start_process((1, true));
     network.wait_for_second_round().await;
+    check_ended_round(&network, 1, &round, &bidders).await;
     for index in 0..4 {
         // The first node loses both machines at once, and the others one after the other.
         let groups: &[&[bool]] = match index {
@@ -293,12 +311,7 @@ async fn ended_round_survives_the_replacement_of_every_machines_disk() {
         };
         for group in groups {
             for &is_machine in *group {
-                network.stop_process((index, is_machine));
-                let config = network.get_config((index, is_machine));
-                fs::remove_dir_all(&config.data_directory).unwrap();
-                for shard in 0..SHARD_COUNT {
-                    _ = fs::remove_dir_all(config.key_directory.join(format!("shard-{shard}")));
-                }
+                network.erase_disk((index, is_machine));
             }
             group
                 .iter()
@@ -360,11 +373,7 @@ async fn slots_delete_the_bids_of_a_round_that_a_new_committee_has_abandoned() {
     let mut network = Network::start().await;
     let (_, bidders) = network.open_round(HOUR, SECOND).await;
     network.stop_all();
-    let mut file = network.nodes.committee.file().clone();
-    file.first_round = RoundId(2);
-    network.nodes.committee = Committee::new(file).unwrap();
-    let text = network.nodes.committee.to_toml();
-    fs::write(&network.nodes.configs[0].committee, text).unwrap();
+    network.replace_committee(|_| {});
     for process in list_processes() {
         let config = network.get_config(process);
         config.abandoned_round = Some(1).filter(|_| !process.1);
@@ -377,5 +386,64 @@ async fn slots_delete_the_bids_of_a_round_that_a_new_committee_has_abandoned() {
     }
     for shard in 0..SHARD_COUNT {
         wait_until(async || !has_batches(&mut network, 0, shard)).await;
+    }
+}
+
+/// Removes a batch of bids from the plan in a slot's round `directory`, and seals the record again
+/// (storage.md, section 2).
+fn forge_plan(directory: &std::path::Path) {
+    let owner = fs::read_to_string(directory.with_file_name("owner.toml")).unwrap();
+    let owner: toml::Table = toml::from_str(&owner).unwrap();
+    let key: Digest = owner["checksum_key"].as_str().unwrap().parse().unwrap();
+    let path = directory.join("archive-plan");
+    let bytes = fs::read(&path).unwrap();
+    let mut plan: ArchivePlan = decode_versioned(&bytes[64..]).unwrap();
+    plan.bids.pop().unwrap();
+    let (mut header, payload) = (bytes[..49].to_vec(), encode_versioned(&plan));
+    header[4..8].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+    header[17..].copy_from_slice(blake3::hash(&payload).as_bytes());
+    let checksum = blake3::keyed_hash(&key.0, &[&[0; 8], &header[..]].concat());
+    fs::write(
+        path,
+        [&header, &checksum.as_bytes()[..15], &payload].concat(),
+    )
+    .unwrap();
+}
+
+#[tokio::test]
+async fn new_firm_restores_an_earlier_committees_shards_although_most_peers_forge_a_plan() {
+    let mut network = Network::start().await;
+    let (round, bidders) = network.open_round(BIDDING_PERIOD, SECOND).await;
+    network.wait_for_second_round().await;
+    network.stop_all();
+    let identity = create_key(9);
+    for process in [(0, false), (0, true)] {
+        network.erase_disk(process);
+        let config = network.get_config(process);
+        fs::remove_dir_all(&config.key_directory).unwrap();
+        if let Some(coordinator) = &mut config.coordinator {
+            coordinator.public_key = identity.public_key();
+            create_key_file(&config.machine_key_path(), &create_key(50)).unwrap();
+        } else {
+            create_key_file(&config.identity_path(), &identity).unwrap();
+        }
+    }
+    for index in [1, 2] {
+        forge_plan(&network.get_round_directory(index, ShardIndex(1)));
+    }
+    network.replace_committee(|file| file.members[0].public_key = identity.public_key());
+    network.start_all().await;
+    let forged = network
+        .get_signed((1, false), "archive/full", &create_key(EXCHANGE))
+        .await;
+    assert!(audit_archive(&network.nodes.committee, &forged.unwrap()[..], 1).is_err());
+    audit_archives(&network, 0).await;
+    for bidder in &bidders {
+        let (process, query) = (
+            get_shard_process(0, bidder.shard),
+            format!("shard={}", bidder.shard),
+        );
+        let answers = network.query_outcomes(process, &query, &bidder.submission);
+        assert!(has_receipt(&round, bidder.shard, &answers.await.unwrap()));
     }
 }
