@@ -57,6 +57,8 @@ pub(crate) struct Inventory {
     /// Only the coordinator's inventory has it.
     identity: Option<SigningKey>,
     retention_period: Duration,
+    /// It is false for a further machine, whose slots have its rounds.
+    restores_rounds: bool,
     states: Mutex<BTreeMap<RoundId, RoundState>>,
     attempts: Attempts,
     /// Called after the files of an ended round have changed.
@@ -93,6 +95,7 @@ impl Inventory {
     ) -> Self {
         Self {
             identity: Some(identity),
+            restores_rounds: true,
             ..Self::for_shard(storage, committee, retention_period)
         }
     }
@@ -104,6 +107,7 @@ impl Inventory {
         retention_period: Duration,
     ) -> Self {
         Self {
+            restores_rounds: storage.shard().is_some(),
             storage,
             attempts: Attempts::new(committee.weak_quorum()),
             committee,
@@ -125,6 +129,15 @@ impl Inventory {
         }
     }
 
+    /// Makes a slot restore no round unless `is_permanent`. A coordinator runs another machine's shard
+    /// only for a round whose key generation it has missed, and has no space for the earlier ones.
+    pub fn with_restoration(self, is_permanent: bool) -> Self {
+        Self {
+            restores_rounds: is_permanent,
+            ..self
+        }
+    }
+
     fn is_coordinator(&self) -> bool {
         self.identity.is_some()
     }
@@ -133,6 +146,7 @@ impl Inventory {
     fn list_rounds(&self) -> impl Iterator<Item = RoundId> + use<> {
         let ended =
             self.storage.get_chain().get_earliest_round().0..self.storage.get_current_round().0;
+        let ended = if self.restores_rounds { ended } else { 0..0 };
         let used =
             (!self.is_coordinator()).then(|| self.storage.list_slot_rounds().unwrap_or_default());
         (ended.rev().map(RoundId)).filter(move |round| {

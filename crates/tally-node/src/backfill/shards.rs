@@ -168,10 +168,10 @@ impl Inventory {
         }
         if storage.shard().is_some() {
             storage.store_shard_key(round, &SigningKey::from_seed(&ended.seed))?;
-            storage.add_round(round)?;
-            if ended.is_exported && !storage.is_exported(round)? {
-                storage.mark_exported(round, "see the coordinator's data directory")?;
-            }
+        }
+        storage.add_round(round)?;
+        if ended.is_exported && !storage.is_exported(round)? {
+            storage.mark_exported(round, "see the coordinator's data directory")?;
         }
         Ok(())
     }

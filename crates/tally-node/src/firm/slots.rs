@@ -145,11 +145,9 @@ impl Slots {
             shard,
         )?);
         let period = firm.get_retention_period();
-        let inventory = Arc::new(Inventory::for_shard(
-            storage.clone(),
-            firm.committee.clone(),
-            period,
-        ));
+        let is_permanent = !firm.is_coordinator() || config.get_machine_number(shard) == 1;
+        let inventory = Inventory::for_shard(storage.clone(), firm.committee.clone(), period);
+        let inventory = Arc::new(inventory.with_restoration(is_permanent));
         let peer_thread = PeerThread::start()?;
         let log = Log::start(&self.resources, &peer_thread, storage, inventory)?;
         let host = Host::start(&self.resources, &log)?;

@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::api::encode_base64;
 use tally_protocol::{RoundId, Timestamp};
 
-use super::Storage;
 use super::batches::{INDEX_PREFIX, SEGMENT_PREFIX};
 use super::files::{
     PathContext, Series, allow_missing, check_existence, create_directory, replace_file,
 };
+use super::owner::lock_directory;
+use super::slots::SLOT_PREFIX;
+use super::{ROUND_PREFIX, Storage};
 
 /// The node's use of its disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,10 +149,26 @@ impl Storage {
             self.delete_bids(stored.round)?;
             tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids");
         }
+        self.expire_unused_slots(stored.round)?;
         match stored.is_exported && !self.is_marked_expired(stored.round)? {
             true => self.mark_expired(stored.round),
             false => Ok(()),
         }
+    }
+
+    /// Deletes the bids of `round` in the slots that this process no longer runs. The others are locked, and
+    /// apply retention themselves.
+    fn expire_unused_slots(&self, round: RoundId) -> Result<()> {
+        for slot in Series::new(&self.data_rounds.directory, SLOT_PREFIX).list_paths()? {
+            let directory = Series::new(&slot, ROUND_PREFIX).get_path(round.0);
+            let segments = Series::new(&directory, SEGMENT_PREFIX).list_numbers()?;
+            if !segments.is_empty()
+                && let Ok(_lock) = lock_directory(&slot)
+            {
+                delete_bid_files(&directory)?;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps retention from deleting files until the result is dropped.
@@ -163,21 +181,26 @@ impl Storage {
         let _guard = self.pause_retention();
         let unstored_ending = (self.derive_ending(round))
             .map(|ending| ending.filter(|ending| self.store_ending(ending).is_err()));
-        let directory = self.data_rounds.get_path(round.0);
-        let names = ["omissions", "announcements"]
-            .into_iter()
-            .chain(super::commits::FILE_NAMES)
-            .chain(super::cache::FILE_NAMES);
-        for path in names
-            .map(|name| directory.join(name))
-            .chain(Series::new(&directory, INDEX_PREFIX).list_paths()?)
-            .chain(self.list_segments(round)?)
-        {
-            allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
-        }
+        delete_bid_files(&self.data_rounds.get_path(round.0))?;
         // A full disk has space now.
         unstored_ending?.map_or(Ok(()), |ending| self.store_ending(&ending))
     }
+}
+
+/// Deletes the batches, blocks and outcomes in a round's `directory`.
+fn delete_bid_files(directory: &Path) -> Result<()> {
+    let names = ["omissions", "announcements"]
+        .into_iter()
+        .chain(super::commits::FILE_NAMES)
+        .chain(super::cache::FILE_NAMES);
+    for path in names
+        .map(|name| directory.join(name))
+        .chain(Series::new(directory, INDEX_PREFIX).list_paths()?)
+        .chain(Series::new(directory, SEGMENT_PREFIX).list_paths()?)
+    {
+        allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
+    }
+    Ok(())
 }
 
 /// Returns the bytes that this user can still write on the file system of `directory`.

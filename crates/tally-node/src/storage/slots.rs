@@ -12,7 +12,7 @@ use super::files::{Series, check_existence, create_directory};
 use super::owner::{Owner, lock_directory};
 use super::record::RecordCodec;
 
-const SLOT_PREFIX: &str = "shard";
+pub(super) const SLOT_PREFIX: &str = "shard";
 pub(super) const SHARD_KEY_PREFIX: &str = "signing-key";
 
 pub(super) fn get_slot_path(directory: &Path, shard: ShardIndex) -> PathBuf {
@@ -34,7 +34,7 @@ impl Storage {
     }
 
     /// Opens or initializes the directories of a further machine. Besides the slots, they have only
-    /// the committees and the checkpoints.
+    /// the committees, and how each round has ended.
     pub fn open_machine(
         key_directory: &Path,
         data_directory: &Path,

@@ -135,3 +135,23 @@ fn successor_cannot_start_in_a_round_of_which_a_slot_has_bids() {
     assert!(get_error(check_owner(5)).contains("has taken bids in round 5"));
     check_owner(6).unwrap();
 }
+
+#[test]
+fn retention_deletes_the_bids_in_a_slot_that_the_process_no_longer_runs() {
+    let (disk, round) = (Disk::new(), RoundId(5));
+    let storage = disk.open_storage();
+    disk.fill_slot();
+    storage
+        .end_round(create_checkpoint(5), Timestamp(0))
+        .unwrap();
+    let has_bids_after_retention = || {
+        (storage.delete_expired_rounds(Duration::ZERO, Timestamp(1))).unwrap();
+        disk.get_path("data/shard-2/round-5/batches-0").exists()
+    };
+    assert!(has_bids_after_retention());
+    storage.mark_exported(round, "elsewhere").unwrap();
+    let running_slot = disk.open_slot();
+    assert!(has_bids_after_retention());
+    drop(running_slot);
+    assert!(!has_bids_after_retention());
+}
