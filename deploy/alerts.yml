@@ -1,4 +1,4 @@
-# Prometheus alert rules for one node, scraped at its admin_listen as job "tally".
+# Prometheus alert rules for one node, with each of its machines scraped at its admin_listen as job "tally".
 groups:
   - name: tally
     rules:
@@ -15,6 +15,20 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: This node hears fewer nodes than a quorum. Compare with `tally status`.
+
+      - alert: TallyMachineDisconnected
+        expr: tally_machine_connected == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Machine {{ $labels.machine }} and its coordinator are not connected. Read the logs of both.
+
+      - alert: TallyShardUnavailable
+        expr: tally_shard_running == 0 or tally_shard_live_nodes < on (instance) group_left tally_threshold
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Shard {{ $labels.shard }} on machine {{ $labels.machine }} does not run, or hears no quorum.
 
       - alert: TallyRoundUndecryptable
         expr: tally_alarms{kind="key_share_shortage"} > 0
@@ -54,7 +68,7 @@ groups:
           summary: This node has no usable key shares, and its peers have not repaired them.
 
       - alert: TallyStillRecovering
-        expr: tally_recovering == 1 or tally_resuming == 1
+        expr: tally_recovering == 1 or tally_resuming == 1 or tally_shard_catching_up == 1
         for: 10m
         labels: { severity: warning }
         annotations:
@@ -148,7 +162,7 @@ groups:
           summary: Renew the API's certificate, and run `systemctl reload tally-node`.
 
       - alert: TallyAlarm
-        expr: tally_alarms{kind!~"certificate_expiring|key_share_shortage"} > 0
+        expr: tally_alarms{kind!~"certificate_expiring|key_share_shortage|shard_unavailable"} > 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -1,4 +1,4 @@
-# One node on one machine. docs/containers.md has the steps.
+# A node on one machine, or the coordinator of several. docs/containers.md has the steps.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: tally

@@ -1,4 +1,4 @@
-//! A firm's processes, and the logs that each of them runs (`docs/spec/storage.md`, "Machines").
+//! A firm's processes, and the logs that each of them runs (`docs/spec/storage.md`, section 6).
 //!
 //! | Value | From | To |
 //! |---|---|---|

@@ -2,9 +2,13 @@
 
 use std::path::Path;
 
-use tally_node::{NodeConfig, SAMPLE_CONFIG, get_openapi_document};
+use tally_node::{
+    CoordinatorConfig, MachineConfig, NodeConfig, SAMPLE_CONFIG, get_openapi_document,
+};
 use tally_protocol::Reason;
 use tally_protocol::api::ErrorCode;
+
+use crate::committee::create_key;
 
 fn load_config(text: &str) -> anyhow::Result<NodeConfig> {
     let file = tempfile::NamedTempFile::new()?;
@@ -15,7 +19,7 @@ fn load_config(text: &str) -> anyhow::Result<NodeConfig> {
 #[test]
 fn sample_shows_every_setting_with_its_default() {
     let uncomment = |line| match str::strip_prefix(line, '#') {
-        Some(setting) if setting.starts_with(char::is_alphanumeric) => setting,
+        Some(setting) if setting.starts_with(|c: char| c.is_alphanumeric() || c == '[') => setting,
         _ => line,
     };
     let text = SAMPLE_CONFIG
@@ -29,6 +33,17 @@ fn sample_shows_every_setting_with_its_default() {
         network_thread_count: Some(4),
         abandoned_round: Some(7),
         unfinished_round: Some(7),
+        shard_machines: vec![2, 2, 1],
+        machines: vec![MachineConfig {
+            public_key: create_key(0).public_key(),
+            peer_address: "m2.node.firm-07.example:7400".to_owned(),
+            api_url: "https://m2.node.firm-07.example:7443".to_owned(),
+            api_certificate: Some("machine-2.pem".into()),
+        }],
+        coordinator: Some(CoordinatorConfig {
+            public_key: create_key(1).public_key(),
+            address: Some("coordinator.internal:7400".to_owned()),
+        }),
         peer_addresses: [(3, "node-3.internal:7400".to_owned())].into(),
         ..toml::from_str(SAMPLE_CONFIG).unwrap()
     };
@@ -59,6 +74,11 @@ fn relative_paths_start_at_the_file() {
 fn unsafe_or_mistyped_settings_are_refused() {
     for (original, replacement, expected) in [
         ("\ntls_", "\n#tls_", "not a loopback address"),
+        (
+            "#shard_machines",
+            "shard_machines",
+            "names machine 2, but the firm has machines 1 to 1",
+        ),
         ("\ntls_key", "\n#tls_key", "must be set together"),
         (
             "#arithmetic_backend = \"portable",
