@@ -17,6 +17,8 @@ pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DocumentHost {
     AnyMachine,
+    /// The coordinator, and the machines that have run a shard of the document's round.
+    RoundMachine,
     Shard(ShardIndex),
     Coordinator,
 }
@@ -49,7 +51,7 @@ impl Document {
         };
         let separator = if resource.is_empty() { "" } else { "/" };
         let host = match Vec::from_iter(resource.split('/'))[..] {
-            ["" | "terms" | "result", ..] | ["carriers", _] => DocumentHost::AnyMachine,
+            ["" | "terms" | "result", ..] | ["carriers", _] => DocumentHost::RoundMachine,
             _ => DocumentHost::Coordinator,
         };
         Self {
@@ -68,6 +70,7 @@ impl Document {
     pub fn for_chain(committee: &Committee) -> Self {
         Self {
             path: Committee::API_PATH.to_owned(),
+            host: DocumentHost::AnyMachine,
             subject: "the chain of committees".to_owned(),
             ..Self::new(committee, committee.file().first_round, "")
         }

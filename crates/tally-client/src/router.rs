@@ -55,7 +55,7 @@ pub struct Refresh {
 pub struct Router {
     committee: Committee,
     placements: Arc<Placements>,
-    home_shard: Option<ShardIndex>,
+    home_shard: Option<(RoundId, ShardIndex)>,
     /// For each round with several shards, the firms whose coordinator runs them all, because it has
     /// delegated no keys.
     undelegated_nodes: BTreeMap<RoundId, NodeSet>,
@@ -83,14 +83,28 @@ impl Router {
         &self.placements
     }
 
-    /// The shard whose machines get the requests that any machine answers.
-    pub fn home_shard(&self) -> Option<ShardIndex> {
+    /// The carrier's round and shard. Its machines get the requests that any machine answers.
+    pub fn home_shard(&self) -> Option<(RoundId, ShardIndex)> {
         self.home_shard
     }
 
-    /// Sets [`Self::home_shard`] to a result of [`find_shard`].
-    pub fn set_home_shard(&mut self, shard: Option<ShardIndex>, health: &NodeHealth) {
+    /// Sets [`Self::home_shard`] to what it was before a restart.
+    pub fn set_home_shard(&mut self, shard: Option<(RoundId, ShardIndex)>, health: &NodeHealth) {
         self.update_home_machines(health, |router| router.home_shard = shard);
+    }
+
+    /// Sets [`Self::home_shard`] to that of the carrier with `key`, or to `None` if `round` has one shard.
+    pub fn select_home_shard(
+        &mut self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+        health: &NodeHealth,
+    ) {
+        self.add_round(round);
+        self.set_home_shard(
+            find_shard(round, key).map(|shard| (round.id(), shard)),
+            health,
+        );
     }
 
     /// Records which firms cannot follow their placements in `round`.
@@ -134,8 +148,8 @@ impl Router {
         let previous = self.clone();
         change(self);
         for node in self.committee.nodes().iter() {
-            if previous.find_machine(node, previous.home_shard)
-                != self.find_machine(node, self.home_shard)
+            if previous.find_machine(node, previous.home_shard.unzip().1)
+                != self.find_machine(node, self.home_shard.unzip().1)
             {
                 health.lock().get_record_mut(node).heard_at = None;
             }
@@ -154,12 +168,16 @@ impl Router {
     pub fn get_route(&self, request: &Request, shard: Option<ShardIndex>) -> Route {
         // More failures than the committee tolerates suggest that the placements are outdated.
         let are_machines_trusted = self.failed_nodes.len() < self.committee.blocking_minority();
-        let home_shard = shard.or(self.home_shard.filter(|_| are_machines_trusted));
+        let (home_round, home_shard) = self.home_shard.filter(|_| are_machines_trusted).unzip();
+        let home_shard = shard.or(home_shard);
         let mut path = request.get_path();
         let shard = match &request.call {
             Call::Status | Call::StatusChange { .. } => home_shard,
             Call::Document(document) => match document.host {
                 DocumentHost::AnyMachine => home_shard,
+                DocumentHost::RoundMachine => {
+                    home_shard.filter(|_| home_round == Some(document.round))
+                }
                 DocumentHost::Shard(shard) => Some(shard),
                 DocumentHost::Coordinator => None,
             },

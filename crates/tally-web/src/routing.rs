@@ -1,7 +1,6 @@
 //! The [`Router`](tally_client::Router), in the form that `web/src/routing.ts` drives.
 
-use tally_client::{Response, find_shard};
-use tally_protocol::ShardIndex;
+use tally_client::Response;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use wasm_bindgen::prelude::*;
 
@@ -23,11 +22,9 @@ impl Network {
         round: &Round,
         identity: &Identity,
     ) -> Option<Download> {
-        let shard = find_shard(&round.verified, &identity.0.public_key());
         let mut router = self.router.borrow_mut();
-        router.add_round(&round.verified);
-        router.set_home_shard(shard, &self.health);
-        let document = shard.map(|_| router.start_refresh(convert_time(now_ms)))?;
+        router.select_home_shard(&round.verified, &identity.0.public_key(), &self.health);
+        let document = (router.home_shard()).map(|_| router.start_refresh(convert_time(now_ms)))?;
         Some(Download::from_document(document, now_ms))
     }
 
@@ -71,7 +68,7 @@ impl Network {
     /// Restores a result of [`Self::encode_routes`]. It verifies the placements again.
     #[wasm_bindgen(js_name = restoreRoutes)]
     pub fn restore_routes(&self, bytes: &[u8]) -> Result<(), JsError> {
-        let (shard, placements): (Option<ShardIndex>, Vec<u8>) = decode_versioned(bytes)?;
+        let (shard, placements): (_, Vec<u8>) = decode_versioned(bytes)?;
         self.add_placements(&placements);
         self.router.borrow_mut().set_home_shard(shard, &self.health);
         Ok(())

@@ -12,7 +12,7 @@ use super::body::{describe_error, read_body};
 use super::endpoint::{BoxError, Endpoint, EndpointFactory, SocketLayer};
 use super::pool::Pool;
 use super::{Client, ClientError};
-use crate::{NodeHealth, Refresh, Request, Response, Route, Router, find_shard};
+use crate::{NodeHealth, Refresh, Request, Response, Route, Router};
 
 /// How long an upload waits for the first placements. Without them, `wrong_shard` corrects its route.
 const PLACEMENTS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -110,10 +110,9 @@ impl Client {
     /// Makes this client talk to the machines that run the shard of the carrier with `key`, so that
     /// its connections are the ones that an upload needs. A pooled client has no home shard.
     pub fn select_home_shard(&self, round: &VerifiedRound, key: &PublicKey) {
-        let mut router = self.lock_router();
-        router.add_round(round);
-        if self.0.shard_health.is_empty() {
-            router.set_home_shard(find_shard(round, key), &self.0.health);
+        match self.0.shard_health.is_empty() {
+            true => (self.lock_router()).select_home_shard(round, key, &self.0.health),
+            false => self.lock_router().add_round(round),
         }
     }
 

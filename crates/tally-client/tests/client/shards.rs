@@ -10,7 +10,9 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
 use axum::response::IntoResponse;
-use tally_client::{Call, Client, NodeHealth, Request, Response, Router, SubmitOptions, Verdict};
+use tally_client::{
+    Call, Client, Document, NodeHealth, Request, Response, Router, SubmitOptions, Verdict,
+};
 use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode};
 use tally_protocol::*;
 use tokio::net::TcpListener;
@@ -227,7 +229,7 @@ fn client_returns_to_the_coordinators_if_its_placements_name_only_dead_machines(
     let (health, mut router) = (NodeHealth::new(&committee, 1), Router::new(&committee));
     let placements = create_placements(&committee, &vec!["http://dead".to_owned(); 21]);
     assert!(router.add_placements(&placements.encode(), &health));
-    router.set_home_shard(Some(ShardIndex(1)), &health);
+    router.set_home_shard(Some((ROUND, ShardIndex(1))), &health);
     let create_request = |node| Request {
         node: NodeId(node),
         call: Call::Status,
@@ -272,4 +274,29 @@ fn firm_without_delegated_keys_gets_uploads_at_its_coordinator() {
         route.machine.is_some()
     };
     assert_eq!([1, 2, 3, 4].map(has_machine), [true, false, true, true]);
+}
+
+#[test]
+fn machines_get_only_the_documents_that_they_have() {
+    let committee = create_offline_committee();
+    let (health, mut router) = (NodeHealth::new(&committee, 1), Router::new(&committee));
+    let placements = create_placements(&committee, &["http://machine".to_owned()]);
+    router.add_placements(&placements.encode(), &health);
+    router.set_home_shard(Some((RoundId(2), ShardIndex(1))), &health);
+    for (round, resource, expected) in [
+        (2, "terms", true),
+        (2, "result/excerpt?lanes=1", true),
+        (2, "carriers/key", true),
+        (2, "carriers/key/notice", false),
+        (2, "ending", false),
+        (1, "terms", false),
+    ] {
+        let request = Request {
+            node: NodeId(1),
+            call: Call::Document(Document::new(&committee, RoundId(round), resource)),
+            sent_at: Duration::ZERO,
+        };
+        let actual = router.get_route(&request, None).machine.is_some();
+        assert_eq!(actual, expected, "{resource} of round {round}");
+    }
 }
