@@ -55,5 +55,6 @@ Each row disables one rule. The tests are `arrivals::` in `tally-sim`.
 | Superseding | The close takes 22.3 s. |
 
 The model of the client found that a second node which was paused used up the one question after the deadline, since the poll at the paused entry node still counted as waiting.
+Seven node processes then lost 20 of 95,000 bids with two paused 1.5 s before the close. The model loses bids in the same way without a certificate, so that rule now also applies in the last 5 s.
 
 `backlog_does_not_prolong_the_wait_for_a_stopped_node` required that bids were lost, which no longer happens. Its stopped node now announces batches that no client has. It still fails without its rule, with 37 s against 27 s.

@@ -149,10 +149,10 @@ impl Delivery {
         let can_wait = self.was_delivered_earlier(context)
             && (self.tracker.items().iter()).any(|item| item.latency.is_some())
             && context.state.uplink.get_remaining_size() > 0;
-        // A poll cannot show that the holder still runs, and a certificate needs another node.
+        // A poll cannot show that the holder still runs, so a second node that fails is replaced.
         if let Some(holder) = self
             .holder
-            .filter(|_| self.schedule.needs_second_node(context))
+            .filter(|holder| may_ask && self.schedule.needs_second_node(context, *holder))
         {
             waiting.remove(holder);
         }
@@ -278,7 +278,7 @@ impl Delivery {
             if waiting_count >= expected_count {
                 self.end_polls(context);
             }
-            self.schedule.record_ask(context);
+            self.schedule.record_ask(context, node);
             context.poll_deadline(self.schedule.get_ask_time(context));
             // A slow fetch would end as `missing`, and so cause an upload.
             let wait = match self.holder.is_some() && self.schedule.is_overloaded() {

@@ -50,6 +50,7 @@ pub(super) struct AskSchedule {
     proven_delay: Duration,
     /// When the first and the last node were asked.
     ask_times: Option<(Duration, Duration)>,
+    last_asked: Option<NodeId>,
     /// Whether an isolated node has answered, and the submission is not known to be replicated.
     pub may_be_isolated: bool,
     next_ask_at: Duration,
@@ -115,9 +116,20 @@ impl AskSchedule {
             .map_or(self.next_ask_at, |period| period.end)
     }
 
-    /// Returns whether a question has followed the deadline, so that the set may be open only for this submission.
-    pub fn needs_second_node(&self, context: &Context) -> bool {
-        self.get_protection(context).is_some() && self.get_quiet_period(context).is_none()
+    /// Returns whether a node other than `holder` has had time to answer a question so near the deadline
+    /// that no later one may be in time. A question also waits behind the carrier's own uploads.
+    pub fn needs_second_node(&self, context: &mut Context, holder: NodeId) -> bool {
+        let is_last_chance = match self.get_protection(context) {
+            Some(_) => self.get_quiet_period(context).is_none(),
+            None => context
+                .get_time_left()
+                .is_some_and(|time| time < QUIET_PERIOD),
+        };
+        is_last_chance
+            && self.last_asked != Some(holder)
+            && context.state.uplink.get_remaining_size() == 0
+            && (self.ask_times)
+                .is_some_and(|(_, time)| context.poll_deadline(time + 2 * POLL_MARGIN))
     }
 
     /// Returns when a failed node is replaced. In an overload, the time before the deadline is left to the
@@ -180,20 +192,21 @@ impl AskSchedule {
         };
     }
 
-    /// Gives the entry node half of the time left for an arrival certificate, once, if the deadline is near
+    /// Gives the entry node up to half of the time left for an arrival certificate, once, if the deadline is near
     /// in proportion to `proven_delay`. A censor can replay an old delay certificate, but that proves no delay.
     pub fn await_certificate(&mut self, context: &Context, proven_delay: Duration) {
         let period = QUIET_PERIOD.min(proven_delay * QUIET_FACTOR);
         if let Some(time_left) = context.get_time_left().filter(|time| *time < period) {
-            let time = context.now + (time_left / 2).max(POLL_MARGIN);
+            let time = context.now + (time_left / 2).clamp(POLL_MARGIN, USUAL_DELAY);
             self.next_ask_at = self
                 .next_ask_at
                 .max(*self.awaited_until.get_or_insert(time));
         }
     }
 
-    /// Notes that a node is asked now.
-    pub fn record_ask(&mut self, context: &mut Context) {
+    /// Notes that `node` is asked now.
+    pub fn record_ask(&mut self, context: &mut Context, node: NodeId) {
+        self.last_asked = Some(node);
         let now = context.now;
         let first_time = self.ask_times.map_or(now, |(time, _)| time);
         self.ask_times = Some((first_time, now));

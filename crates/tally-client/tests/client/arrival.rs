@@ -82,3 +82,13 @@ fn slow_certificate_causes_no_question_in_an_overload() {
     let count = scenario.run().timely_request_count;
     assert!(count <= 3 * CARRIER_COUNT + 20, "{count}");
 }
+
+/// The entry node pauses after its answer, and the node that is asked first may be paused too.
+#[test]
+fn uncertified_bid_survives_a_paused_entry_node_and_a_paused_second_node() {
+    let mut scenario = create_burst(ms(3_000), ms(12_000));
+    (scenario.arrival_delay, scenario.backlog) = (ms(5_000), ms(5_000));
+    scenario.options.first_node = Some(NodeId(1));
+    let run = (scenario.with_fault(Fault::Paused, 7, CLOSE - ms(1_900))).run();
+    assert_all_counted(&run, ());
+}
