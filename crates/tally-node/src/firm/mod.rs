@@ -22,6 +22,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
+use tally_protocol::api::EndedRound;
 use tally_protocol::{
     Committee, Member, NodeId, Placements, PublicKey, RoundId, ShardIndex, SigningKey,
 };
@@ -72,6 +73,8 @@ pub(crate) struct Firm {
     shard_reports: watch::Sender<BTreeMap<ShardIndex, ShardReport>>,
     /// The slots that run in this process.
     logs: RwLock<BTreeMap<ShardIndex, Arc<Log>>>,
+    /// On a further machine, the ended rounds as the coordinator last listed them.
+    pub ended_rounds: Mutex<Option<Vec<EndedRound>>>,
     /// One for each further machine of the configuration.
     callers: BTreeMap<PublicKey, Arc<Caller>>,
     /// The linked processes of this firm, with the latest status of each further machine.
@@ -105,6 +108,7 @@ impl Firm {
             encoded_placements,
             shard_reports: watch::Sender::default(),
             logs: RwLock::default(),
+            ended_rounds: Mutex::default(),
             links: Mutex::default(),
         })
     }

@@ -22,6 +22,7 @@ use self::calls::answer_calls;
 use super::Firm;
 use crate::alarms::Alarms;
 use crate::api::Api;
+use crate::backfill::Inventory;
 use crate::transport::{
     Endpoint, Inbound, PeerListener, PeerThread, PeerTls, SILENCE_TIMEOUT, Stream,
     format_protocol_name, move_to_runtime,
@@ -81,6 +82,7 @@ pub(crate) fn start_links(api: &Arc<Api>, listener: &PeerListener, thread: &Peer
                 machine: *machine,
                 channel,
                 caller: caller.clone(),
+                inventory: api.inventory.clone(),
                 alarms: api.metrics.alarms.clone(),
                 runtime: thread.runtime.clone(),
                 accepted,
@@ -115,6 +117,7 @@ struct MachineLink {
     machine: PublicKey,
     channel: Channel,
     caller: Arc<Caller>,
+    inventory: Arc<Inventory>,
     alarms: Alarms,
     runtime: Handle,
     accepted: mpsc::Sender<Stream>,
@@ -176,7 +179,7 @@ impl MachineLink {
         }
         let (reader, writer) = tokio::io::split(stream);
         tokio::select! {
-            result = seam::send_to_machine(&self.firm, self.machine, writer) => result,
+            result = seam::send_to_machine(&self.firm, &self.inventory, self.machine, writer) => result,
             result = seam::receive_from_machine(&self.firm, self.machine, reader) => result,
         }
     }

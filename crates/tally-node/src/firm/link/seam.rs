@@ -17,6 +17,7 @@ use zeroize::Zeroizing;
 
 use super::frames::{keep_alive_until, read_frame, write_frame};
 use crate::api::Api;
+use crate::backfill::Inventory;
 use crate::firm::assignment::write_plan_file;
 use crate::firm::{Firm, Plan};
 use crate::machine_status::describe_process;
@@ -25,6 +26,7 @@ use crate::network::{run_blocking, run_sized_work};
 const REPORT_FRAME: u8 = 0;
 const PLAN_FRAME: u8 = 1;
 const STATUS_FRAME: u8 = 2;
+const ENDED_ROUNDS_FRAME: u8 = 3;
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A [`Plan`] for one machine.
@@ -55,11 +57,12 @@ impl PlanMessage {
 
 pub(super) async fn send_to_machine(
     firm: &Firm,
+    inventory: &Inventory,
     machine: PublicKey,
     mut writer: impl AsyncWrite + Unpin,
 ) -> Result<Infallible> {
     let (mut plans, mut reports) = (firm.plan.subscribe(), firm.control_report.subscribe());
-    let mut sent_report = None;
+    let (mut sent_report, mut sent_rounds) = (None, None);
     plans.mark_changed();
     reports.mark_changed();
     loop {
@@ -77,6 +80,17 @@ pub(super) async fn send_to_machine(
             continue;
         }
         let report = firm.get_control_report();
+        // They precede the report of the next round, so that no status lacks the previous one.
+        let rounds = inventory.list_ended_rounds();
+        if sent_rounds.as_ref() != Some(&rounds) {
+            write_frame(
+                &mut writer,
+                ENDED_ROUNDS_FRAME,
+                &[serde_json::to_vec(&rounds)?],
+            )
+            .await?;
+            sent_rounds = Some(rounds);
+        }
         // The default report says that the control log's host has not started.
         if report != ControlReport::default() {
             let (current, previous) = (report.clone(), sent_report.replace(report));
@@ -101,6 +115,9 @@ pub(super) async fn receive_from_coordinator(
                 let report = run_sized_work(size, decode).await?;
                 previous = Some(report.clone());
                 firm.publish_control_report(report);
+            }
+            (ENDED_ROUNDS_FRAME, bytes) => {
+                *firm.ended_rounds.lock() = Some(serde_json::from_slice(&bytes)?)
             }
             (PLAN_FRAME, bytes) => {
                 let (adopter, message) = (firm.clone(), decode_versioned(&bytes)?);

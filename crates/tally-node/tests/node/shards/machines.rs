@@ -188,6 +188,14 @@ async fn shards_change_machines_only_between_rounds() {
     let reason = "test".to_owned();
     propose_motion(&client, Motion::Cancel { reason }).await;
     network.wait_for_second_round().await;
+    wait_until(async || {
+        let mut lists = Vec::new();
+        for process in [COORDINATOR, MACHINE] {
+            lists.push(network.get_status(process).await.unwrap().ended_rounds);
+        }
+        lists[0].len() == 1 && lists[0] == lists[1]
+    })
+    .await;
     let identity = create_key(1).public_key();
     wait_until(async || {
         let placements = client.get_placements(NodeId(2)).await;
