@@ -323,28 +323,43 @@ fn firms_that_missed_key_generation_serve_their_shards() {
     assert!(run_to_result(&scenario).guaranteed_bid_count > 0);
 }
 
-/// Firms 1 and 2 never have the second shard, so a plain sum of their counts would be that of the first.
+/// Firms 1 and 2 never count a bid of the second shard, so a plain sum of their counts would be that of the first.
 #[test]
 fn no_status_has_the_count_of_one_shard() {
-    let mut scenario = create_scenario(17, 7, 5, 2).with_machine_fault(
-        SECOND_SHARD,
-        Proposal.offset_by(0),
-        end_at(Checkpoint),
-        crash_nodes(1..=2),
-    );
-    scenario.rounds[0].carrier_count = 60;
-    let report = run_to_result(&scenario);
-    assert!(
-        report.served_bid_counts.contains(&report.counted_bid_count),
-        "{report:?}"
-    );
-    for count in &report.shard_bid_counts {
-        assert!(
-            !report.served_bid_counts.contains(count),
-            "{count} is among {:?}",
-            report.served_bid_counts
+    let nodes = select_nodes(1..=2);
+    let faults = [
+        Fault::crash(nodes),
+        Fault::InternalPartition(nodes),
+        Fault::Partition(nodes),
+    ];
+    run_cases(faults.into_iter(), |fault| {
+        let mut scenario = create_scenario(17, 7, 5, 2).with_machine_fault(
+            SECOND_SHARD,
+            Open.offset_by(300),
+            end_at(Checkpoint),
+            fault.clone(),
         );
-    }
+        (
+            scenario.rounds[0].carrier_count,
+            scenario.rounds[0].burst_period_ms,
+        ) = (60, 1_000);
+        let report = run_to_result(&scenario);
+        let counts = &report.served_bid_counts;
+        assert!(counts.contains(&report.counted_bid_count), "{report:?}");
+        // Only the bids before the fault, and those before it is noticed, may be in a stale count.
+        let min_shard_count = report
+            .shard_bid_counts
+            .iter()
+            .min()
+            .expect("bids are counted");
+        let leaked = counts.range(min_shard_count..&report.counted_bid_count);
+        assert_eq!(
+            Vec::from_iter(leaked),
+            [&0; 0],
+            "{fault:?}: {:?}",
+            report.shard_bid_counts
+        );
+    });
 }
 
 /// Six of 21 firms are malicious. Three honest firms lack the first shard, and so fetch its summaries.
