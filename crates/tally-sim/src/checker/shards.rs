@@ -28,7 +28,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// A shard has one summary of each set. A replica signs it only for the closed set, and that of the
+    /// A shard has one summary of each set. A replica signs it only for a final set, and that of the
     /// claims only once its part of the archive is synced.
     pub(super) fn observe_summary_signature(
         &mut self,
@@ -38,9 +38,10 @@ impl Checker<'_> {
         let (record, kind) = (self.get_round_mut(statement.round), statement.kind);
         require!(
             Promise::P3,
-            record.model.is_closed,
-            "node {id} signs a summary of {kind:?} before the set is closed"
+            record.model.is_closed || record.model.is_cancelled,
+            "node {id} signs a summary of {kind:?} while the set is open"
         );
+        let is_cancelled = record.model.is_cancelled;
         let summaries = &mut record.get_log_mut(id.log).summaries;
         match summaries.get(&kind) {
             None => _ = summaries.insert(kind, (statement.digest, NodeSet::default())),
@@ -56,7 +57,7 @@ impl Checker<'_> {
         let read_result = || host.disk.current_files().read_archive_plan()?.result;
         require!(
             Promise::P4,
-            !is_first || kind == ItemKind::Bid || read_result().is_some(),
+            !is_first || kind == ItemKind::Bid || is_cancelled || read_result().is_some(),
             "node {id} signs the summary of the claims before it has synced its archive"
         );
         Ok(())
