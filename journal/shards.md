@@ -1,6 +1,6 @@
-# Shards: the seam, the close across logs, and what remains
+# Shards: the seam and the close across logs
 
-**Problem.** A firm's node is one process with one replica thread. At ten times Thursday's rate it verifies 27,000 of 47,000 bids a second, and no firm can add machines. `Replica` had
+**Problem.** A firm's node was one process with one replica thread. At ten times Thursday's rate it verified 27,000 of 47,000 bids a second, and no firm could add machines. `Replica` had
 25 fields, and its ledger mixed the seals with the proposals and the key generation.
 
 ## What is built
@@ -11,15 +11,10 @@
 | Coordinator | `coordinator/` | The control ledger, secrets, approval, key generation, the hold, decryption, the checkpoint |
 | Shard | `shard/` | Its own ledger, ingress, execution, and the close: `deadline`, `outage`, `drain` |
 
-The fields of the coordinator and the shard are private, and `seam.rs` lists what crosses. Three drivers combine the parts:
+The fields of the coordinator and the shard are private, and `seam.rs` lists what crosses. `Replica` runs both on one log, or with several shards only the coordinator. `ShardReplica` runs one shard.
+A third driver for the coordinator alone was deleted: a node learns the number of shards only from the round, so one state machine has to serve both cases.
 
-| Driver | Logs | Runs | Host |
-|---|---|---|---|
-| `Replica` | One, shared | The whole round | `tally node`, the simulator |
-| `CoordinatorReplica` | The control log | Up to the closed set of bids | `tally-sim --shards` |
-| `ShardReplica` | One shard's | Admission, receipts, refusals, its seal | `tally-sim --shards` |
-
-[replication.md](../docs/spec/replication.md#56-shards-on-separate-logs) 5.6 has the rules between separate logs. The code for claims is the same, but no run on separate logs reaches it.
+[replication.md](../docs/spec/replication.md#56-shards-on-separate-logs) 5.6 has the rules between separate logs.
 
 ## Options
 
@@ -59,20 +54,81 @@ Only carriers' signatures name the coordinators' committee (`Context::round_comm
 A shard's quorum uptime would let a hold expire while the control log is down, when the exchange cannot extend. The control log's uptime since the deadline would end it at once
 for a shard that returns late. So a coordinator counts its own log's time with a quorum, from that log's decision on.
 
+The first version let one shard's hold expire while another shard was still down. That one then returned to a released round, and its carriers had lost their bids without a hold. The clock now runs only once every shard has decided.
+
+### How a shard's log starts
+
+| Option | Verdict |
+|---|---|
+| Run every shard's log from the start of the round, and open bids by a directive | The first version. It needs the keys and the number of shards before the round is certified. |
+| Start the log at the certification, and open bids by a directive | Not built. No bid could be admitted before recovery and a first block, and a new log's first two views have no proposal, since each node may have voted there in an earlier run. |
+| Start the log with bids open | **Built.** The certified round proves that directive, so every replica starts from the same state, and admits as soon as 6 peers confirm its clock. |
+
+A new log has no record of its uptime, and a node without one counts all earlier time as downtime. Every round that opened within two minutes of its close would have been held. So the coordinator passes on the time from which its own
+shard would have measured. A replica with an empty disk gets the same time, and rightly counts its absence.
+
+The plan was also to let a replica fetch the round from a peer. It has no key without its coordinator, so that would help nobody.
+
+### An extension that a shard's log has not ordered
+
+A split shard cannot order the directive, so it declined bids and measured against the old close. A replica now takes the later close from its coordinator at once. That is safe because of the suspension: a batch that is ordered before the
+directive counts when the directive comes. Claims have no such rule, since a batch that is ordered before its set opens never counts.
+
+### The claim deadline
+
+| Option | Verdict |
+|---|---|
+| Publish the latest shard's deadline, and let each shard close at its own | The first version. It promised the carriers of every other shard time that they did not have. |
+| Publish the earliest | Not built. Carriers of a shard that had an outage would give up during the time that makes up for it. |
+| Stop every shard's clock while any shard lacks a quorum | Not built. A firm cannot tell a lost machine from a lost shard, and with 7 replicas of each of 3 shards lost, no firm may have all. |
+| Publish the latest, and let each shard that has not sealed honour the certified one | **Built.** A replica takes the earliest deadline in the certificate and never reports it back, so a malicious signer cannot push it forward by the tolerance again and again. |
+
+### How summaries reach a coordinator
+
+Every coordinator needs every shard's totals, and up to 7 lack their own replica of each shard.
+
+| Option | Verdict |
+|---|---|
+| Publish each summary in the control log | Not built. Every firm would receive and store what its own replica already has. |
+| Fetch from another firm's replica | Not built. It needs links between different logs of different firms. |
+| Fetch from other coordinators, only when the own replica fails | **Built.** Without faults, no byte of a summary leaves a firm. |
+
+### Counts
+
+A status has the sum of its firm's shards. The first version added whatever had been reported, so a firm with a lost machine showed the count of the other shards, and the difference to another firm was that shard's. The second froze the sum while
+a replica was down or restarting. The simulator then showed 75 of 75 + 44 bids at a firm whose replica ran but was cut off, so the sum now also needs a quorum and the peers' height.
+
 ## Measurements
 
 **The refactoring changed no run.** `tally-sim --first-seed 60 --count 400 --print-digests` hashes every message with its time. All 400 digests equal those of release 0.4.0 after each of the three steps: the three parts,
 the three parts of the close, and the ballot with the directives. The last was compared before other changes to admission and decryption were merged.
 
-**Separate logs cost about 0.25 s at the close,** and further shards nothing. These are simulated times for 21 firms, links of 15 to 40 ms, a `grace` of 2 s, and seeds 1 to 3. A firm's machines exchange reports every 50 ms.
+**Separate logs cost 0.55 s at the close,** and further shards nothing. These are simulated times for 21 firms, a `grace` of 2 s, and seeds 1 to 3, with reports sent on each change.
 
-| Logs | From the close to | Time |
+| Shards | From the close to the first share | To the result |
 |---|---|---|
-| One, shared | The first decryption share | 2.30, 2.38, 2.31 s |
-| The control log and 1 shard | The closed set | 2.61, 2.57, 2.56 s |
-| The control log and 4 shards | The closed set | 2.57, 2.57, 2.57 s |
+| 1 | 2.30, 2.30, 2.35 s | 2.39, 2.39, 2.43 s |
+| 2 | 2.87, 2.87, 2.88 s | 2.95, 2.95, 2.96 s |
+| 4 | 2.86, 2.88, 2.86 s | 2.95, 2.96, 2.95 s |
 
-**The simulator of shards** passes seeds 0 to 1,599. A first run of 1,500 of them ended without any output, on a machine with a load of 200, and the cause is not known. To see whether its checks can fail, a model broke one rule at a time and ran seeds 0 to 59:
+That is two more blocks in a row: the control log's seals, and the directive in each shard's log, after which replicas sign.
+
+**Opening a round with 400,000 carriers** (`measure_opening`, on a loaded machine, four runs before and three after):
+
+| Step on the replica's thread | Before | After |
+|---|---|---|
+| Relay the exchange's proposal | 24 to 77 ms | 24 to 147 ms, unchanged code |
+| Check the relay's signature | 8 to 10 ms | 8 to 9 ms |
+| Check the exchange's signature | 8 to 10 ms | 8 ms |
+| Adopt it, at a node that has not finished its own check | 63 to 171 ms | 3 ms |
+
+The guess was that hashing 19 MB twice was the stall. It is not: the cost was the roster's Merkle tree, which the ledger now awaits from a job. The relay's step takes 24 to 31 ms in most runs. It allocates the encoding, so the slow runs
+are probably page faults.
+
+A relay also sent the manifest 39 times to 20 peers, since its acknowledgement overtook the pushes and each peer asked for a copy. It now acknowledges after a peer has. A tree of relays would divide the remaining 20 copies, but
+the first peer to acknowledge would draw all other peers' requests, so that needs a manifest in pieces.
+
+**A first simulator of shards,** which stopped at the closed set and which the main one has replaced, passed seeds 0 to 1,599. A first run of 1,500 of them ended without any output, on a machine with a load of 200, and the cause is not known. To see whether its checks can fail, a model broke one rule at a time and ran seeds 0 to 59:
 
 | Broken rule | Seeds that fail |
 |---|---|
@@ -84,41 +140,9 @@ the three parts of the close, and the ballot with the directives. The last was c
 | A coordinator ignores relayed decisions | 2 |
 | Suspended blocks are dropped | 0. Only a straggler or a restarted node's bid is suspended. `block_after_the_last_seal_counts_only_after_an_extension` tests that rule. |
 
-## Remaining steps
-
-Each can land by itself, in this order.
-
-1. **The shard count and the keys.** Add `shard_count` to the manifest. Each coordinator publishes its shards' public keys with its `TransportKey`, and `RoundKeys` certifies them. A firm that was absent
-   then needs a later delegation, so certify long-lived machine keys in the committee file if that proves simpler. Derive each shard's `Committee` from those, in `VerifiedRound`. Clients and both verifiers check
-   `OutcomeRoot`, `Refusal` and `ReceiptDelay` against the carrier's shard's committee. A wrong shard answers `unknown_carrier` now, and needs an error of its own.
-2. **The closed set and the totals.** `LaneSet` hashes a lane's ids in log order, so shards' sets cannot be merged. Define it as a hash of the shards' blinded lane digests, with the sum of their counts. Move `build_closed_set` and `sum_lanes`
-   from `decryption/partial.rs` to the shard, since `Totals::reconcile` reads its batches. Each replica signs the digest of its full totals and the deadline. A coordinator takes the totals from any firm, needs 14 signatures for each shard, and adds them. That replaces
-   `ShardSource::get_accepted_set`. Then call `decrypt_totals` in `CoordinatorReplica`.
-3. **Documents without the own coordinator.** A replica gets the round and the result only from its firm's coordinator. If that is down from before the opening, or the replica loses its disk meanwhile, it orders
-   blocks but neither admits, executes nor seals. Both documents are self-certifying, so let it fetch them from a peer.
-4. **Claims and the end.** `plan_archive` reads the declarations from the shard's disk, and the draw ranks a lane across shards. Each shard needs its own `ArchivePlan` and a signed summary, which the checkpoint awaits. `ShardSource`'s
-   `get_closed_bids`, `list_accepted_batches` and `list_claims` then become that summary. A shard needs `EndRound` from a checkpoint in `ControlReport`.
-5. **The main simulator.** Replace `Host::replica` with one process for each log, and key `RoundRecord::model`, `signed_blocks` and the malicious behaviours by log. Then delete `tally-sim/src/shards` but for its checker.
-6. **The node.** Instantiate `tally-node`'s host once for each log, with its own directories and peer port, so that no message or write needs a tag. Encode `ControlReport` and `ShardReport`, and send the manifest once.
-   Send a report when it changes, since each hop adds to the close. Keep `Replica` only for replaying the logs of older rounds (`backfill/replay.rs`), and delete `FinalDeadline` from its shard's side.
-
-| Record | Log |
-|---|---|
-| `Directive`, batches of submissions | The shard's |
-| `Hold`, `DatedSeal` | Both, each with its own keys. Only the control log's are archived. |
-| `Decision`, `HoldExpired`, and every other one | The control log |
-
-| Message | Between |
-|---|---|
-| `Heartbeat`, `Batch`, `Acknowledge`, `Fetch`, `Missing`, consensus and recovery | The machines of each log |
-| `Offer`, `Downtime`, outcomes and their signatures | Shard replicas |
-| Repair, search, decryption, `Checkpoint` | Coordinators |
-
 ## Open questions
 
-- A hold that one shard caused can expire or be released before another shard, which is still down, reports its own outage. That one then causes no second hold.
-- A shard that gets an extension late declines bids until then. That is an outage only if the new deadline has passed, or if it had one before and less than 5 s are left.
-- A compromised shard machine can make its own coordinator seal early, so for the close it makes its firm faulty. Step 2 keeps that from affecting a total.
-- `RoundStatus` is signed by coordinators, and a client talks to a shard replica. The replica has to relay the certificate.
-- A node's published [timings](round-report.md) have its rates to peers. Per machine they would give a count per shard, so they must be summed per firm.
+- A compromised shard machine can make its own coordinator seal early, so for the close it makes that coordinator faulty.
+- A shard that has sealed its claims does not reopen when another shard's outage later moves the certified deadline. Its carriers have had the whole period.
+- A result of nearly 50,000 lanes with 256 steps exceeds a message, so a replica gets it only from its own coordinator.
 - Every log sends its own heartbeats: 5 times as many with 4 shards.
