@@ -89,12 +89,24 @@ impl Declarations {
             lanes[lane.0 as usize].declarers.push((carrier, answer));
         }
         for (lane, carrier) in bids {
-            if result.lanes[lane.0 as usize].clearing_step.is_some() {
-                lanes[lane.0 as usize].non_declarers.push(carrier);
-            }
+            lanes[lane.0 as usize].non_declarers.push(carrier);
         }
+        Self::rank_lanes(result, blinding, lanes)
+    }
+
+    /// Like [`Self::new`], for items that are grouped by lane. Each of `lanes` has its declarations as
+    /// `declarers` and all of its bidders as `non_declarers`, both in any order.
+    pub fn rank_lanes(
+        result: &PublishedResult,
+        blinding: Option<Digest>,
+        mut lanes: Vec<LaneDeclarations>,
+    ) -> Self {
         let seed = &result.certificate.statement.seed;
-        lanes.par_iter_mut().enumerate().for_each(|(index, lane)| {
+        // The first lanes may hold most of the declarations, so each lane is its own task.
+        (lanes.par_iter_mut().enumerate().with_max_len(1)).for_each(|(index, lane)| {
+            if result.lanes[index].clearing_step.is_none() {
+                lane.non_declarers.clear();
+            }
             let (index, declarers) = (LaneIndex(index as u32), &mut lane.declarers);
             declarers.sort_unstable();
             (lane.non_declarers).retain(|carrier| {

@@ -30,6 +30,8 @@ pub(crate) enum PartialDecryptionOutput {
         chunk: usize,
         progress: Progress,
     },
+    /// The shares of a dropped draft are wiped.
+    Wiped,
 }
 
 /// Identifies a draft within one run. The digest of its set does not, since that does not bind the totals
@@ -140,6 +142,7 @@ impl PartialDecryption {
                 }
                 return;
             }
+            PartialDecryptionOutput::Wiped => return,
             PartialDecryptionOutput::Chunk {
                 draft,
                 chunk,
@@ -220,17 +223,30 @@ impl PartialDecryption {
         share.filter(|_| may_release)
     }
 
+    /// Wiping the shares of 30,000 lanes would stop the replica's thread for too long.
+    fn drop_draft(&mut self, context: &mut Context) {
+        if let Some(draft) = self.draft.take() {
+            self.running_job_count += 1;
+            context.run_job("wipe_draft", move |_, _| {
+                drop(draft);
+                PartialDecryptionOutput::Wiped
+            });
+        }
+    }
+
     /// Makes sure that the draft, if any, is for exactly the bids accepted and the lanes withdrawn so far.
     fn update_draft(&mut self, context: &mut Context, ledger: &Ledger, shard: &dyn ShardSource) {
         let bid_version = shard.get_bid_version();
         if bid_version != self.bid_version {
-            (self.bid_version, self.is_malformed, self.draft) = (bid_version, false, None);
+            (self.bid_version, self.is_malformed) = (bid_version, false);
+            self.drop_draft(context);
         }
         let (Some(round), Some(terms)) = (&ledger.round, &ledger.terms) else {
             return;
         };
-        self.draft
-            .take_if(|draft| draft.set.withdrawn_lanes != terms.withdrawn_lanes);
+        if (self.draft_set()).is_some_and(|set| set.withdrawn_lanes != terms.withdrawn_lanes) {
+            self.drop_draft(context);
+        }
         // Certified summaries can arrive before this node's control log has the last withdrawal.
         self.is_closed = shard.is_complete(ItemKind::Bid) && ledger.is_closed(ItemKind::Bid);
         let is_past_close = context.get_time() >= terms.close_time;

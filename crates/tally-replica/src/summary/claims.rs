@@ -1,5 +1,6 @@
 //! The summary of a shard's claims, and the round's declarations that follow from all shards'.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,11 +9,13 @@ use rayon::prelude::*;
 use tally_crypto::bid::award::Ciphertext;
 use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{
-    CarrierIndex, DeclarationSummary, Declarations, Digest, ItemId, ItemKind, LaneIndex,
-    PublishedResult, Ranking, VerifiedRound, derive_blinding,
+    CarrierIndex, DeclarationSummary, Declarations, Digest, ItemId, ItemKind, LaneDeclarations,
+    LaneIndex, PublishedResult, Ranking, VerifiedRound, derive_blinding,
 };
 
 use super::Summary;
+
+const LANES_PER_TASK: u32 = 64;
 
 /// A part of a summary of claims. Their order does not affect the declarations.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -38,19 +41,51 @@ impl ClaimPart {
         }
     }
 
-    fn get_bids(&self) -> &[(LaneIndex, CarrierIndex)] {
+    fn sort_by_lane(&mut self) {
         match self {
-            Self::Bids(bids) => bids,
-            _ => &[],
+            Self::Bids(bids) => bids.sort_unstable_by_key(|bid| bid.0),
+            Self::Answers(answers) => answers.sort_unstable_by_key(|answer| answer.0),
+            Self::Batches(_) | Self::IdSum(_) => {}
         }
     }
+}
 
-    fn get_answers(&self) -> &[(LaneIndex, CarrierIndex, Ciphertext)] {
-        match self {
-            Self::Answers(answers) => answers,
-            _ => &[],
+/// Returns the elements of `sorted` whose lanes are in `range`.
+fn select_lanes<'a, T>(
+    sorted: &'a [T],
+    range: &Range<u32>,
+    get_lane: fn(&T) -> LaneIndex,
+) -> &'a [T] {
+    let find_start = |lane| sorted.partition_point(|element| get_lane(element).0 < lane);
+    &sorted[find_start(range.start)..find_start(range.end)]
+}
+
+/// Returns the bidders and the answers of the lanes in `range`. Each of `parts` is sorted by lane.
+fn group_lanes(parts: &[ClaimPart], range: Range<u32>) -> Vec<LaneDeclarations> {
+    let (mut bids, mut answers) = (Vec::new(), Vec::new());
+    for part in parts {
+        match part {
+            ClaimPart::Bids(list) => bids.push(select_lanes(list, &range, |bid| bid.0)),
+            ClaimPart::Answers(list) => answers.push(select_lanes(list, &range, |each| each.0)),
+            ClaimPart::Batches(_) | ClaimPart::IdSum(_) => {}
         }
     }
+    let get_offset = |lane: &LaneIndex| (lane.0 - range.start) as usize;
+    // Lists that grow would touch twice as many new pages, which costs more than the rest of the grouping.
+    let mut counts = vec![0; range.len()];
+    (answers.iter().copied().flatten()).for_each(|(lane, ..)| counts[get_offset(lane)] += 1);
+    let create_lane = |count| LaneDeclarations {
+        declarers: Vec::with_capacity(count),
+        ..LaneDeclarations::default()
+    };
+    let mut lanes = Vec::from_iter(counts.into_iter().map(create_lane));
+    for (lane, carrier, answer) in answers.into_iter().flatten() {
+        lanes[get_offset(lane)].declarers.push((*carrier, *answer));
+    }
+    for (lane, carrier) in bids.into_iter().flatten() {
+        lanes[get_offset(lane)].non_declarers.push(*carrier);
+    }
+    lanes
 }
 
 /// Summarizes the `parts` of a shard whose plan has `batch_digest`.
@@ -73,13 +108,19 @@ pub(super) fn decode_claims(summaries: &[Arc<Summary>]) -> Vec<ClaimPart> {
 pub(crate) fn merge_declarations(
     round: &VerifiedRound,
     result: &PublishedResult,
-    parts: Vec<ClaimPart>,
+    mut parts: Vec<ClaimPart>,
 ) -> (DeclarationSummary, Arc<Declarations>) {
     let blinding = derive_blinding(round, parts.iter().filter_map(ClaimPart::get_id_sum));
-    let bids = parts.iter().flat_map(ClaimPart::get_bids).copied();
-    let answers = parts.iter().flat_map(ClaimPart::get_answers).copied();
-    let declarations = Declarations::new(result, blinding, bids, answers);
+    parts.par_iter_mut().for_each(ClaimPart::sort_by_lane);
+    let lane_count = result.lanes.len() as u32;
+    let starts = (0..lane_count)
+        .into_par_iter()
+        .step_by(LANES_PER_TASK as usize);
+    let group_task =
+        |start: u32| group_lanes(&parts, start..lane_count.min(start + LANES_PER_TASK));
+    let lanes = starts.flat_map_iter(group_task).collect();
     drop(parts);
+    let declarations = Declarations::rank_lanes(result, blinding, lanes);
     let summary = Ranking::new(round, &declarations).summarize();
     (summary, Arc::new(declarations))
 }

@@ -1,5 +1,7 @@
 //! A lane's plaintext, of which some elements may still be unknown.
 
+use std::sync::Arc;
+
 use curve25519_dalek::Scalar;
 use tally_kernel::{PointBatch, Points};
 
@@ -13,8 +15,8 @@ use crate::bid::BidLayout;
 pub struct LanePlaintext {
     pub(super) layout: BidLayout,
     pub(super) bid_count: u32,
-    /// `μ_j` of each solved element.
-    pub(super) plaintexts: Vec<Option<u64>>,
+    /// `μ_j` of each solved element. Clones share it, since a node copies all lanes of a round.
+    pub(super) plaintexts: Arc<[Option<u64>]>,
     /// Every `μ_j·G`, or nothing if no element is hard.
     pub(super) elements: PointBatch,
 }
@@ -46,10 +48,11 @@ impl LanePlaintext {
                 let (first_step, last_step) =
                     (index * digit_count, index * digit_count + counts.len() - 1);
                 let plaintext = self.check_counts(index, counts);
-                self.plaintexts[index] = Some(plaintext.ok_or(DecodeError::WrongCounts {
-                    first_step,
-                    last_step,
-                })?);
+                Arc::make_mut(&mut self.plaintexts)[index] =
+                    Some(plaintext.ok_or(DecodeError::WrongCounts {
+                        first_step,
+                        last_step,
+                    })?);
             }
         }
         self.get_histogram()

@@ -146,7 +146,7 @@ impl Decoder {
             return Vec::new();
         };
         let mut search = LaneSearch::new(self.layout, &self.base_multiples, &elements);
-        (search.plaintexts.iter_mut().zip(&lane.plaintexts))
+        (search.plaintexts.iter_mut().zip(&*lane.plaintexts))
             .for_each(|(plaintext, known)| *plaintext = plaintext.or(*known));
         let decoded = self.run_search(search, &elements, lane.bid_count);
         let plaintexts = decoded.map(|lane| lane.plaintexts).unwrap_or_default();
@@ -155,7 +155,7 @@ impl Decoder {
             plaintext.map(|plaintext| Solution { element, plaintext })
         };
         indices
-            .zip(plaintexts)
+            .zip(plaintexts.iter().copied())
             .filter_map(create_solution)
             .collect()
     }
@@ -181,7 +181,7 @@ impl Decoder {
                 return Ok(LanePlaintext {
                     layout: self.layout,
                     bid_count,
-                    plaintexts: search.plaintexts,
+                    plaintexts: search.plaintexts.into(),
                     elements: elements.select(0..kept_count),
                 });
             }

@@ -100,7 +100,7 @@ impl Decoder {
             Some(LanePlaintext {
                 layout: self.layout,
                 bid_count,
-                plaintexts,
+                plaintexts: plaintexts.into(),
                 elements,
             })
         };

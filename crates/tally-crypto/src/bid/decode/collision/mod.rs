@@ -83,7 +83,7 @@ pub struct CollisionSearch {
 impl CollisionSearch {
     /// Starts a search of `lanes`, which are outputs of `decoder`, in the same order for all parties.
     pub fn new(decoder: &Decoder, lanes: Vec<LanePlaintext>) -> Self {
-        let plaintexts = (0..).zip(lanes.iter().flat_map(|lane| &lane.plaintexts));
+        let plaintexts = (0..).zip(lanes.iter().flat_map(|lane| &*lane.plaintexts));
         let targets =
             plaintexts.filter_map(|(element, plaintext)| plaintext.is_none().then_some(element));
         let halve =
@@ -214,7 +214,7 @@ impl CollisionSearch {
             let (lane, index) = self.locate_element(solution.element);
             let lane = &mut self.lanes[lane];
             if products.slice(row..row + 1) == lane.elements.slice(index..index + 1) {
-                lane.plaintexts[index] = Some(solution.plaintext);
+                Arc::make_mut(&mut lane.plaintexts)[index] = Some(solution.plaintext);
                 self.targets.retain(|&element| element != solution.element);
             } else {
                 are_right = false;
