@@ -16,6 +16,8 @@ mod claims;
 mod merged;
 mod source;
 mod summarizer;
+#[cfg(test)]
+mod tests;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
