@@ -15,7 +15,12 @@ import { formatAmount, formatCount } from "./ui/format";
 
 function renderAwards({ round, title, carrierId, lanes }: ProvenAwardsView): HTMLElement[] {
   const items = lanes.map((lane) =>
-    createElement("li", {}, createUserText(lane.id), `: ${formatAmount(lane.clearingPrice, lane)}`),
+    createElement(
+      "li",
+      {},
+      createUserText(lane.id),
+      `: ${lane.units > 1 ? `${lane.units} x ` : ""}${formatAmount(lane.clearingPrice, lane)}`,
+    ),
   );
   return [
     createNotice(

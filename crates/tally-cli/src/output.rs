@@ -238,6 +238,8 @@ pub fn format_lane_table<'a, const N: usize>(
 ) -> String {
     let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
     let mut header = [&["lane_id", "origin", "destination"][..], &titles].concat();
+    let has_units = !manifest.find_max_units().is_one();
+    header.extend(has_units.then_some("max_units"));
     header.extend(has_currency.then_some("currency"));
     header.extend(manifest.detail_names.iter().map(String::as_str));
     let format_row = |(lane, cells): (&Lane, [String; N])| {
@@ -248,6 +250,7 @@ pub fn format_lane_table<'a, const N: usize>(
         [&lane.id, &lane.origin, &lane.destination]
             .into_iter()
             .chain(&cells)
+            .chain(&has_units.then(|| lane.max_units.to_string()))
             .chain(terms)
             .cloned()
             .collect()

@@ -30,6 +30,7 @@ mod request;
 mod router;
 mod statuses;
 mod summaries;
+mod unit_secrets;
 mod verdict;
 mod watch;
 
@@ -68,5 +69,6 @@ pub use statuses::{
 };
 pub use summaries::{KnownSummaries, SummaryLookup, decode_excerpt, get_excerpt_resource};
 pub use tally_protocol::RoundStatus;
+pub use unit_secrets::UnitSecrets;
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
 pub use watch::{Activity, Availability, Outlook, WARM_NODE_COUNT, WARM_UP_LEAD, Watch};

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidSecret, StepError, encrypt_bid};
+use tally_crypto::bid::{StepError, encrypt_bid};
 use tally_protocol::{
-    Committee, Item, ItemKind, LaneIndex, RoundId, SigningKey, Submission, SubmissionError,
-    VerifiedRound,
+    Committee, Item, ItemKind, LaneIndex, MaxUnits, RoundId, SigningKey, Submission,
+    SubmissionError, UnitSteps, VerifiedRound,
 };
+
+use crate::UnitSecrets;
 
 /// The usual largest number of items in a submission. A node verifies a submission as a whole, so
 /// a larger one would delay the submissions behind it.
@@ -28,6 +30,9 @@ pub enum PrepareError {
     /// The step is not on the price grid.
     #[error(transparent)]
     Step(#[from] StepError),
+    /// More units are offered than the lane's `max_units`.
+    #[error("{0} units are offered, but the lane's max_units is {1}")]
+    TooManyUnits(usize, MaxUnits),
     /// There is not one answer per step.
     #[error("got {actual} answers, expected one for each of the {expected} price steps")]
     AnswerCount {
@@ -57,30 +62,35 @@ pub struct PreparedBid {
     /// What is sent.
     pub item: Item,
     /// What stays with the carrier. It reveals the price.
-    pub secret: BidSecret,
+    pub secret: UnitSecrets,
 }
 
-/// Encrypts "yes from `step` on", or "no at every step" for `None`.
+/// Encrypts "yes from this step on" for each of `steps`, and "no at every step" for the lane's other
+/// units. `Some(step)` offers one unit, and `None` is a decoy.
 pub fn prepare_bid(
     round: &VerifiedRound,
     carrier: &SigningKey,
     lane: LaneIndex,
-    step: Option<u16>,
+    steps: impl Into<UnitSteps>,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<PreparedBid, PrepareError> {
-    round
-        .manifest()
-        .get_lane(lane)
-        .ok_or(PrepareError::UnknownLane(lane))?;
-    let context = round.get_bid_context(&carrier.public_key(), lane);
-    let root = carrier.derive_root_secret();
-    let (bytes, secret) = encrypt_bid(round.encryption_key(), &root, &context, step, rng)?;
+    let terms = (round.manifest().get_lane(lane)).ok_or(PrepareError::UnknownLane(lane))?;
+    let steps = steps.into();
+    let steps = steps.as_slice();
+    if steps.len() > terms.max_units.get().into() {
+        return Err(PrepareError::TooManyUnits(steps.len(), terms.max_units));
+    }
+    let (key, root) = (round.encryption_key(), carrier.derive_root_secret());
+    let units = round
+        .list_bid_contexts(&carrier.public_key(), lane)
+        .enumerate();
+    let (bids, secrets): (Vec<_>, _) = units
+        .map(|(unit, context)| encrypt_bid(key, &root, &context, steps.get(unit).copied(), rng))
+        .collect::<Result<_, _>>()?;
+    let bytes = bids.concat().into();
     Ok(PreparedBid {
-        item: Item {
-            lane,
-            bytes: bytes.into(),
-        },
-        secret,
+        item: Item { lane, bytes },
+        secret: UnitSecrets(secrets),
     })
 }
 
@@ -153,7 +163,8 @@ pub fn sign_submissions_of_size(
         .values()
         .flat_map(|items| items.chunks(Submission::MAX_ITEMS))
     {
-        let max_size = submission_size.max(total_size / GROWTH_DIVISOR);
+        let max_size =
+            submission_size.max((total_size / GROWTH_DIVISOR).min(Submission::MAX_SIZE / 2));
         total_size += get_size(lane_items);
         match groups.last_mut() {
             Some(group)

@@ -149,7 +149,7 @@ pub struct AwardRow<'a> {
     pub status: AwardStatus,
     /// The claimant's identifier, or `None` for a row that names nobody.
     pub carrier_id: Option<&'a str>,
-    /// The number of carriers that this row stands for.
+    /// The number of units that this row stands for. A carrier has a row for each of its units.
     pub count: u32,
 }
 

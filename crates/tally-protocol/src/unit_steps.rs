@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
 
 use crate::{Lane, MaxUnits, Price};
 
@@ -65,7 +64,7 @@ impl BorshDeserialize for UnitSteps {
 }
 
 /// The units that a carrier offers at one price.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PriceTier {
     /// The lowest price at which it hauls them.
     pub price: Price,

@@ -17,6 +17,7 @@ define_views! {
     /// See [`tally_client::ProvenLane`].
     pub struct ProvenLaneView {
         id: String,
+        units: u8,
         clearing_price: Price,
         currency: String,
     }
@@ -60,6 +61,7 @@ impl Network {
         let proven = decode_versioned::<AwardProof>(bytes)?.verify(&self.committee)?;
         let lanes = proven.lanes.into_iter().map(|lane| ProvenLaneView {
             id: lane.lane_id,
+            units: lane.units,
             clearing_price: lane.clearing_price,
             currency: lane.currency,
         });

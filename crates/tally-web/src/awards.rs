@@ -18,13 +18,14 @@ define_views! {
     /// See [`tally_client::LaneOutcome`].
     pub struct OutcomeView {
         lane: u32,
-        /// The price of the bid's step. A decoy has none.
+        /// The prices of the bid's steps. A decoy has none.
         #[serde(skip_serializing_if = "Option::is_none")]
-        price: Option<Price>,
+        price: Option<String>,
         #[serde(skip_serializing_if = "Option::is_none")]
         clearing_price: Option<Price>,
         #[tsify(type = "OutcomeCode")]
         code: &'static str,
+        awarded_units: u8,
         explanation: String,
         /// Whether [`Awards::add_openings`] is needed to check the outcome.
         needs_openings: bool,
@@ -166,7 +167,8 @@ impl Awards {
             let get_price = |step| manifest.lanes[outcome.lane.0 as usize].get_price(step);
             OutcomeView {
                 lane: outcome.lane.0,
-                price: outcome.step.map(get_price),
+                price: manifest.lanes[outcome.lane.0 as usize].format_steps(outcome.steps),
+                awarded_units: outcome.awarded_units,
                 clearing_price: outcome.summary.clearing_step.map(get_price),
                 code: outcome.kind.code(),
                 needs_openings: outcome.needs_openings(),
@@ -269,7 +271,7 @@ impl Book {
         match decode(output)? {
             JobOutput::Bids(bids) => {
                 for bid in bids {
-                    self.book.insert_recovered_bid(bid.decode()?);
+                    self.book.insert_recovered_bid(bid.decode());
                 }
             }
             JobOutput::Claims(claims) => {

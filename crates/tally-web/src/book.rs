@@ -6,7 +6,7 @@ use serde::Deserialize;
 use tally_client::{BidBook, SavedItem, SavedLane};
 use tally_protocol::api::ItemStatus;
 use tally_protocol::encoding::{decode, encode};
-use tally_protocol::{ItemKind, LaneIndex, Price};
+use tally_protocol::{ItemKind, LaneIndex, UnitSteps};
 use tally_sheets::{Format, write_receipts};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -48,9 +48,9 @@ define_views! {
     /// A lane with a saved bid.
     pub struct SavedLaneView {
         lane: u32,
-        /// The price of the bid's step. A decoy has none.
+        /// The prices of the bid's steps. A decoy has none.
         #[serde(skip_serializing_if = "Option::is_none")]
-        price: Option<Price>,
+        price: Option<String>,
         /// Whether the lane takes no other bid.
         is_final: bool,
         /// See [`SavedLane::is_unconfirmed`].
@@ -90,9 +90,9 @@ fn describe_item(item: &SavedItem) -> ItemView {
     }
 }
 
-fn convert_offers(offers: Vec<Ts<OfferView>>) -> Result<Vec<(LaneIndex, Option<u16>)>, JsError> {
+fn convert_offers(offers: Vec<Ts<OfferView>>) -> Result<Vec<(LaneIndex, UnitSteps)>, JsError> {
     let offers = offers.into_iter().map(|offer| offer.to_rust());
-    offers.map(|offer| Ok(offer?.get_choice())).collect()
+    offers.map(|offer| offer?.get_choice()).collect()
 }
 
 pub(crate) fn split_jobs<T: Clone>(
@@ -152,7 +152,7 @@ impl Book {
             let terms = round.verified.manifest().get_lane(lane)?;
             Some(SavedLaneView {
                 lane: lane.0,
-                price: saved.step().map(|step| terms.get_price(step)),
+                price: terms.format_steps(saved.steps()),
                 is_final: saved.is_final(),
                 is_unconfirmed: saved.is_unconfirmed(),
                 bid: describe_item(saved.bid()),
@@ -189,7 +189,7 @@ impl Book {
                 return Err(JsError::new("the job's output has no bids"));
             };
             for bid in encoded_bids {
-                bids.push(bid.decode()?);
+                bids.push(bid.decode());
             }
         }
         self.book

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
 use tally_client::{
-    AwardRecord, BidBook, PreparedBid, SealedLane, UndeclaredBid, prepare_bid, recover_bid,
+    AwardRecord, BidBook, PreparedBid, SealedLane, UndeclaredBid, UnitSecrets, prepare_bid,
+    recover_bid,
 };
-use tally_crypto::bid::BidSecret;
 use tally_protocol::encoding::{decode, encode, encode_versioned};
 use tally_protocol::rows::{list_award_counts, list_awards, list_curves, list_results};
-use tally_protocol::{Item, LaneIndex, Manifest, PublicKey, RosterEntry, SigningKey};
+use tally_protocol::{Item, LaneIndex, Manifest, PublicKey, RosterEntry, SigningKey, UnitSteps};
 use tally_sheets::{Format, write_awards, write_curves, write_lane_sheet, write_results};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -56,7 +56,7 @@ impl From<SheetFormat> for Format {
 pub(crate) struct EncodedBid {
     lane: LaneIndex,
     bytes: Vec<u8>,
-    secret: Vec<u8>,
+    secret: UnitSecrets,
 }
 
 impl EncodedBid {
@@ -64,19 +64,19 @@ impl EncodedBid {
         Self {
             lane: bid.item.lane,
             bytes: bid.item.bytes.to_vec(),
-            secret: bid.secret.to_bytes().to_vec(),
+            secret: bid.secret.clone(),
         }
     }
 
-    pub fn decode(self) -> Result<PreparedBid, JsError> {
+    pub fn decode(self) -> PreparedBid {
         let item = Item {
             lane: self.lane,
             bytes: self.bytes.into(),
         };
-        Ok(PreparedBid {
+        PreparedBid {
             item,
-            secret: BidSecret::from_bytes(&self.secret)?,
-        })
+            secret: self.secret,
+        }
     }
 }
 
@@ -84,7 +84,7 @@ impl EncodedBid {
 pub(crate) enum Job {
     EncryptBids {
         seed: [u8; 32],
-        steps: Vec<(LaneIndex, Option<u16>)>,
+        steps: Vec<(LaneIndex, UnitSteps)>,
     },
     RecoverBids {
         seed: [u8; 32],

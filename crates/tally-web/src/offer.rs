@@ -1,8 +1,12 @@
 //! Typed and uploaded prices, checked and rounded by `tally-sheets`.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
-use tally_protocol::{LaneIndex, Price};
-use tally_sheets::{DecimalSeparator, Offer, OfferSheet, OtherRound, parse_offer, read_offers};
+use tally_protocol::{LaneIndex, PriceTier, UnitSteps};
+use tally_sheets::{
+    DecimalSeparator, Offer, OfferSheet, OtherRound, group_offers, parse_offers, read_offers,
+};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -31,24 +35,26 @@ impl Notation {
     }
 }
 
-/// A valid price on one lane. A decoy has neither prices nor a step.
+/// The valid prices on one lane, as [`tally_protocol::Lane::format_tiers`] writes them. A decoy has
+/// neither prices nor steps.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, Deserialize, Tsify)]
 #[serde(rename_all = "camelCase")]
 pub struct OfferView {
     lane: u32,
     #[serde(skip_serializing_if = "Option::is_none")]
-    entered_price: Option<Price>,
+    entered_price: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    rounded_price: Option<Price>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    step: Option<u16>,
+    rounded_price: Option<String>,
+    steps: Vec<u16>,
+    is_rounded_up: bool,
     is_hidden: bool,
 }
 
 impl OfferView {
-    /// Returns the lane and the step.
-    pub(crate) fn get_choice(&self) -> (LaneIndex, Option<u16>) {
-        (LaneIndex(self.lane), self.step)
+    /// Returns the lane and the steps.
+    pub(crate) fn get_choice(self) -> Result<(LaneIndex, UnitSteps), JsError> {
+        let steps = UnitSteps::new(self.steps).ok_or_else(|| JsError::new("too many units"))?;
+        Ok((LaneIndex(self.lane), steps))
     }
 }
 
@@ -66,23 +72,45 @@ define_views! {
 }
 
 impl Round {
-    fn describe_offer(&self, offer: Offer) -> OfferView {
-        let lane = self.verified.manifest().get_lane(offer.lane);
-        OfferView {
-            lane: offer.lane.0,
-            entered_price: offer.price,
-            rounded_price: lane
-                .zip(offer.step)
-                .map(|(lane, step)| lane.get_price(step)),
-            step: offer.step,
-            is_hidden: offer.is_hidden,
+    /// Returns one view for each lane of `offers`.
+    fn describe_offers(&self, offers: &[Offer]) -> Vec<OfferView> {
+        let mut lanes = BTreeMap::<_, Vec<_>>::new();
+        for offer in offers {
+            lanes.entry(offer.lane).or_default().push(offer);
         }
+        let describe_lane = |(lane, steps): (LaneIndex, UnitSteps)| {
+            let (terms, offers) = (
+                &self.verified.manifest().lanes[lane.0 as usize],
+                &lanes[&lane],
+            );
+            let get_tier = |offer: &&Offer| {
+                Some(PriceTier {
+                    price: offer.price?,
+                    units: offer.units,
+                })
+            };
+            let is_rounded_up =
+                |offer: &&Offer| offer.price != offer.step.map(|step| terms.get_price(step));
+            OfferView {
+                lane: lane.0,
+                entered_price: terms
+                    .format_tiers(&Vec::from_iter(offers.iter().filter_map(get_tier))),
+                rounded_price: terms.format_steps(steps),
+                steps: steps.as_slice().to_vec(),
+                is_rounded_up: offers.iter().any(is_rounded_up),
+                is_hidden: offers.iter().any(|offer| offer.is_hidden),
+            }
+        };
+        group_offers(offers)
+            .into_iter()
+            .map(describe_lane)
+            .collect()
     }
 }
 
 #[wasm_bindgen]
 impl Round {
-    /// Checks a typed price. A blank `text` is no offer.
+    /// Checks a typed price, or on a lane with units several. A blank `text` is no offer.
     #[wasm_bindgen(js_name = parseOffer)]
     pub fn parse_offer(
         &self,
@@ -91,10 +119,9 @@ impl Round {
         notation: Ts<Notation>,
     ) -> Result<Option<Ts<OfferView>>, JsError> {
         let separator = notation.to_rust()?.separator();
-        let offer = parse_offer(self.verified.manifest(), LaneIndex(lane), text, separator)?;
-        Ok(offer
-            .map(|offer| self.describe_offer(offer).into_ts())
-            .transpose()?)
+        let offers = parse_offers(self.verified.manifest(), LaneIndex(lane), text, separator)?;
+        let view = self.describe_offers(&offers).pop();
+        Ok(view.map(|view| view.into_ts()).transpose()?)
     }
 
     /// Reads a filled-in lane sheet of `identity`, as CSV or xlsx.
@@ -124,7 +151,7 @@ impl Round {
                     .extend(warnings.iter().map(ToString::to_string));
                 let other_round = OtherRound::find(&offers, self.verified.id());
                 view.other_round = other_round.map(|other| other.to_string());
-                (view.offers).extend(offers.into_iter().map(|offer| self.describe_offer(offer)));
+                view.offers = self.describe_offers(&offers);
             }
             Err(errors) => view.errors.extend(errors.0.iter().map(ToString::to_string)),
         }

@@ -64,6 +64,7 @@ define_views! {
         min_price: Price,
         max_price: Price,
         demand: u32,
+        max_units: u8,
         currency: String,
         /// The names and texts of the details that are not blank.
         details: Vec<(String, String)>,
@@ -201,6 +202,7 @@ impl Round {
                 min_price: lane.min_price,
                 max_price: lane.get_price(manifest.step_count.saturating_sub(1)),
                 demand: lane.demand,
+                max_units: lane.max_units.get(),
                 currency: lane.currency.clone(),
                 details: manifest
                     .detail_names

@@ -22,7 +22,7 @@ import {
 import { formatAmount, formatCount, formatPrice } from "../ui/format";
 import { LaneTable, renderLaneDetails } from "../ui/table";
 import { formatBidPrice } from "./items";
-import { type OfferRow, isRoundedUp, openReviewDialog } from "./review";
+import { type OfferRow, openReviewDialog } from "./review";
 import { type Session, isUnsent } from "./session";
 
 /** A price that has been entered, but not sent yet. */
@@ -94,6 +94,10 @@ export class PricesCard extends Observable {
       createHint(
         "Enter the lowest price at which you would haul, in the sheet or below. A blank means no bid. The word “decoy” bids no at every price, which hides the lanes that you want.",
       ),
+      round.lanes.some((lane) => lane.maxUnits > 1) &&
+        createHint(
+          "Where a lane takes several units, enter each price with its units, as in “2 x 1850 + 1 x 1900”. A price alone offers one unit. You can win some of your units.",
+        ),
       createHint(session.round.terms.bidderList),
       createHint(session.round.terms.awardRule),
       createElement(
@@ -236,7 +240,7 @@ export class PricesCard extends Observable {
     const input = createElement("input", {
       id: `price-${lane.index}`,
       className: "price",
-      inputMode: "decimal",
+      inputMode: lane.maxUnits > 1 ? "text" : "decimal",
       autocomplete: "off",
       spellcheck: false,
       placeholder: "No bid",
@@ -252,7 +256,7 @@ export class PricesCard extends Observable {
       feedback.textContent =
         shownError ??
         (offer
-          ? `${isRoundedUp(offer) ? "Rounds up to" : "Bids"} ${formatBidPrice(offer.roundedPrice, lane)}`
+          ? `${offer.isRoundedUp ? "Rounds up to" : "Bids"} ${formatBidPrice(offer.roundedPrice, lane)}`
           : "");
     };
     input.oninput = () => {

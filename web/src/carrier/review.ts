@@ -20,14 +20,10 @@ export interface OfferRow {
   isWithdrawn: boolean;
 }
 
-export function isRoundedUp(offer: OfferView): boolean {
-  return offer.enteredPrice !== offer.roundedPrice;
-}
-
 function renderOffer({ lane, offer, isWithdrawn }: OfferRow): Child[] {
   return [
     createElement("strong", {}, formatBidPrice(offer.roundedPrice, lane)),
-    isRoundedUp(offer) && createHint("rounded up"),
+    offer.isRoundedUp && createHint("rounded up"),
     offer.isHidden && createElement("div", {}, createBadge("warning", "Hidden in the sheet")),
     isWithdrawn && createElement("div", {}, createBadge("warning", "Lane withdrawn")),
   ];
@@ -43,7 +39,7 @@ export function openReviewDialog(
     label: "preview",
     getLane: (row) => row.lane,
     filters: {
-      "Rounded up": (row) => isRoundedUp(row.offer),
+      "Rounded up": (row) => row.offer.isRoundedUp,
       "Hidden in the sheet": (row) => row.offer.isHidden,
     },
     columns: [
@@ -61,7 +57,7 @@ export function openReviewDialog(
     dialog.close();
     onSubmit(shouldSend);
   };
-  const roundedCount = rows.filter((row) => isRoundedUp(row.offer)).length;
+  const roundedCount = rows.filter((row) => row.offer.isRoundedUp).length;
   const hiddenCount = rows.filter((row) => row.offer.isHidden).length;
   const withdrawnCount = rows.filter((row) => row.isWithdrawn).length;
   const dialog = openRoundDialog(

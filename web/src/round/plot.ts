@@ -4,9 +4,10 @@ import { createElement } from "../ui/dom";
 import { formatCount, formatPrice } from "../ui/format";
 
 export interface Curve {
-  /** The number of carriers that say yes at each step. */
+  /** The number of carriers or units that say yes at each step. */
   supply: Uint32Array;
   demand: number;
+  noun: "carrier" | "unit";
   clearingStep: number | undefined;
   getPrice: (step: number) => string;
 }
@@ -98,7 +99,14 @@ export function createPlot(curve: Curve, width: number): HTMLElement {
     createSvgElement("text", { x, y, "text-anchor": anchor }, text);
 
   const axes: SVGElement[] = [
-    createLabel(0, 12, "start", "Carriers that would haul at each price"),
+    createLabel(
+      0,
+      12,
+      "start",
+      curve.noun === "unit"
+        ? "Units offered at each price"
+        : "Carriers that would haul at each price",
+    ),
   ];
   for (let count = 0; count <= maxCount; count += interval) {
     axes.push(
@@ -138,7 +146,7 @@ export function createPlot(curve: Curve, width: number): HTMLElement {
     slider.value = String(step);
     cursor.setAttribute("d", `M${getX(step)} ${box.top}V${box.bottom}`);
     slider.ariaValueText =
-      readout.textContent = `At ${formatPrice(curve.getPrice(step))}, ${formatCount(curve.supply[step] ?? 0, "carrier")} would haul.`;
+      readout.textContent = `At ${formatPrice(curve.getPrice(step))}, ${formatCount(curve.supply[step] ?? 0, curve.noun)} would haul.`;
   };
   slider.oninput = () => showStep(slider.valueAsNumber);
   svg.onpointerdown = svg.onpointermove = (event) => {

@@ -45,8 +45,14 @@ function getCurve(round: LoadedRound, { lane, clearingStep }: Row): Curve | unde
     supply,
     clearingStep,
     demand: lane.demand,
+    noun: getSupplyNoun(lane),
     getPrice: (step) => round.core.getPrice(lane.index, step),
   };
+}
+
+/** Returns what the demand and the supply of `lane` count. */
+function getSupplyNoun(lane: LaneView): Curve["noun"] {
+  return lane.maxUnits > 1 ? "unit" : "carrier";
 }
 
 function createCarrierList(title: string, carrierIds: string[]): Child[] {
@@ -72,7 +78,7 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
   const { lane, status, clearingPrice, unfilled } = row;
   const explanations: Record<LaneStatus, string | undefined> = {
     cleared: unfilled
-      ? `Shortfall: ${row.undisclosed ? "at least " : ""}${formatCount(unfilled, "carrier")} fewer than the demand claimed an award.`
+      ? `Shortfall: ${row.undisclosed ? "at least " : ""}${formatCount(unfilled, getSupplyNoun(lane))} fewer than the demand claimed an award.`
       : undefined,
     uncleared: "Supply is below demand at every price, so nobody is awarded the lane.",
     withheld: `The lane has fewer than ${round.terms.minBids} bids, so its total stays encrypted.`,

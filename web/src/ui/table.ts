@@ -2,7 +2,7 @@
 
 import type { LaneView } from "tally-web";
 
-import { type Child, createElement, createUserText } from "./dom";
+import { type Child, createElement, createHint, createUserText } from "./dom";
 import { formatCount } from "./format";
 import { createLaneMatcher } from "./search";
 
@@ -63,7 +63,8 @@ export function createDetailList(lane: LaneView): Child {
 
 /** As `renderLane`, with the terms that a carrier needs to set a price. */
 export function renderLaneDetails(lane: LaneView): Child[] {
-  return [...renderLane(lane), createDetailList(lane)];
+  const units = lane.maxUnits > 1 && createHint(`Up to ${lane.maxUnits} units a carrier`);
+  return [...renderLane(lane), createDetailList(lane), units];
 }
 
 export class LaneTable<Row> {

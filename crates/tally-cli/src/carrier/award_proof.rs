@@ -87,11 +87,11 @@ pub fn verify_award(
     output.print_result(&proven, || {
         let rows = proven.lanes.iter().map(|lane| {
             let price = format!("{} {}", lane.clearing_price, lane.currency);
-            [lane.lane_id.clone(), price]
+            [lane.lane_id.clone(), price, lane.units.to_string()]
         });
         format!(
             "{}\nThe exchange awarded these lanes of round {} ({}) to {:?}, whose key is {}.",
-            format_table(["lane", "clearing price"], rows),
+            format_table(["lane", "clearing price", "units"], rows),
             proven.round,
             proven.title,
             proven.carrier.id,

@@ -8,14 +8,16 @@ use tally_client::{
 };
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, Price, RoundId};
-use tally_sheets::{DECOY, Format, Value, WriteError, write_table};
+use tally_protocol::{
+    Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, Manifest, Price, RoundId,
+};
+use tally_sheets::{DECOY, Format, Value, WriteError, write_rows};
 use utoipa::ToSchema;
 
 use super::award_proof::ExportArguments;
+use super::bid_price::BidPrice;
 use super::recover::read_or_recover_carrier;
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::format_bid_price;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::output::{Output, format_table};
@@ -46,13 +48,17 @@ struct OutcomeRow<'a> {
     origin: &'a str,
     destination: &'a str,
     currency: &'a str,
-    #[schema(value_type = Option<String>)]
-    bid_price: Option<Price>,
+    #[serde(flatten)]
+    price: BidPrice,
     #[schema(value_type = String)]
     lane_status: LaneStatus,
     #[schema(value_type = Option<String>)]
     clearing_price: Option<Price>,
     outcome: &'static str,
+    /// The number of units that the carrier hauls. Without `max_units`, it is 0 or 1.
+    awarded_units: u8,
+    #[serde(skip)]
+    offered_units: usize,
     explanation: String,
 }
 
@@ -64,7 +70,9 @@ impl<'a> OutcomeRow<'a> {
             origin: &terms.origin,
             destination: &terms.destination,
             currency: &terms.currency,
-            bid_price: outcome.step.map(|step| terms.get_price(step)),
+            price: BidPrice::new(terms, outcome.steps),
+            awarded_units: outcome.awarded_units,
+            offered_units: outcome.steps.as_slice().len(),
             lane_status: outcome.summary.status(),
             clearing_price: outcome
                 .summary
@@ -78,11 +86,17 @@ impl<'a> OutcomeRow<'a> {
     fn format_cells(&self) -> [String; 4] {
         [
             self.lane_id.to_owned(),
-            format_bid_price(self.bid_price),
+            self.price.text.clone(),
             (self.clearing_price).map_or(self.lane_status.code().to_owned(), |price| {
                 price.to_string()
             }),
-            self.outcome.replace('_', " "),
+            match (self.awarded_units, self.offered_units) {
+                (awarded @ 1.., offered @ 2..) => format!(
+                    "{}: {awarded} of {offered} units",
+                    self.outcome.replace('_', " ")
+                ),
+                _ => self.outcome.replace('_', " "),
+            },
         ]
     }
 }
@@ -274,8 +288,12 @@ pub fn check_awards<'a>(
 }
 
 /// Returns the file of `--output`. It says in each row whether the outcome is final.
-fn write_outcomes(format: Format, report: &AwardReport) -> Result<Vec<u8>, WriteError> {
-    let header = [
+fn write_outcomes(
+    format: Format,
+    manifest: &Manifest,
+    report: &AwardReport,
+) -> Result<Vec<u8>, WriteError> {
+    let mut header = vec![
         "round_id",
         "lane_id",
         "origin",
@@ -287,22 +305,30 @@ fn write_outcomes(format: Format, report: &AwardReport) -> Result<Vec<u8>, Write
         "is_final",
         "explanation",
     ];
+    let has_units = !manifest.find_max_units().is_one();
+    if has_units {
+        header.extend(["offered_units", "awarded_units"]);
+    }
     let is_final = if report.is_final { "yes" } else { "no" };
     let rows = report.lanes.iter().map(|row| {
-        [
+        let mut cells = vec![
             Value::Integer(report.round.0),
             row.lane_id.into(),
             row.origin.into(),
             row.destination.into(),
             row.currency.into(),
-            row.bid_price.map_or(DECOY.into(), Value::Price),
+            row.price.bid_price.map_or(DECOY.into(), Value::Price),
             row.clearing_price.into(),
             row.outcome.into(),
             is_final.into(),
             row.explanation.as_str().into(),
-        ]
+        ];
+        if has_units {
+            cells.extend([row.offered_units as u64, row.awarded_units.into()].map(Value::Integer));
+        }
+        cells
     });
-    write_table(format, header, rows)
+    write_rows(format, &header, rows)
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
@@ -318,7 +344,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     )?;
     let report = check_awards(&session, &arguments.export, output)?;
     if let Some((path, format)) = arguments.output.as_deref().zip(format) {
-        let bytes = write_outcomes(format, &report)?;
+        let bytes = write_outcomes(format, session.round.manifest(), &report)?;
         write_private_file(path, |file| file.write_all(&bytes))?;
         output.print_message(&format!("Wrote the outcomes to {}.", path.display()));
     }

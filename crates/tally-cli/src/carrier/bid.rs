@@ -7,13 +7,14 @@ use tally_client::BidPlan;
 use tally_protocol::api::Phase;
 use tally_protocol::{RoundId, Timestamp};
 use tally_sheets::{
-    DecimalSeparator, Format, Offer, OfferSheet, OtherRound, read_offers, write_lane_sheet,
+    DecimalSeparator, Format, Offer, OfferSheet, OtherRound, group_offers, read_offers,
+    write_lane_sheet,
 };
 
+use super::bid_price::format_steps;
 use super::confirmed::encrypt_offers;
 use super::preview::Preview;
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::format_bid_price;
 use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
@@ -209,20 +210,19 @@ pub(super) fn check_offers(
     offers: &[Offer],
 ) -> anyhow::Result<()> {
     ensure!(!offers.is_empty(), "the price column is blank in every row");
-    let find_conflict = |offer: &Offer| {
-        let BidPlan::Conflict(sent_step) = carrier.book.plan_bid(offer.lane, offer.step) else {
+    let find_conflict = |(lane, steps)| {
+        let BidPlan::Conflict(sent_steps) = carrier.book.plan_bid(lane, steps) else {
             return None;
         };
-        let lane = session.get_lane(offer.lane);
-        let [sent, new] = [sent_step, offer.step]
-            .map(|step| format_bid_price(step.map(|step| lane.get_price(step))));
+        let lane = session.get_lane(lane);
+        let [sent, new] = [sent_steps, steps].map(|steps| format_steps(lane, steps));
         let message = format!("{sent} was sent, but the new bid is {new}");
         Some(LaneError::new(&lane.id, message))
     };
     let summary = "the first bid on a lane is final; restore or clear these prices";
     Ok(LaneErrors::check_list(
         summary,
-        offers.iter().filter_map(find_conflict),
+        group_offers(offers).into_iter().filter_map(find_conflict),
     )?)
 }
 

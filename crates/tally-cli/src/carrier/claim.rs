@@ -10,12 +10,13 @@ use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, LaneIndex, Price, Reason, Timestamp, get_wall_time};
 use tokio::time::error::Elapsed;
 
+use super::bid_price::BidPrice;
 use super::confirmed::LaneStep;
 use super::recover::{recover_items, recover_items_within};
 use super::retry::Retry;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::{STOLEN_KEY_ADVICE, VerdictSummary, format_bid_price};
+use super::status::{STOLEN_KEY_ADVICE, VerdictSummary};
 use crate::exit::ExitStatus;
 use crate::lane_errors::LaneError;
 use crate::output::{Output, format_table};
@@ -114,18 +115,26 @@ pub struct ClaimReport<'a> {
 #[derive(Serialize)]
 struct PreviewRow<'a> {
     lane_id: &'a str,
-    bid_price: Option<Price>,
+    #[serde(flatten)]
+    price: BidPrice,
     clearing_price: Price,
     is_qualified: bool,
+    qualified_units: usize,
+    #[serde(skip)]
+    has_units: bool,
 }
 
 impl PreviewRow<'_> {
     fn format_cells(&self) -> [String; 4] {
         [
             self.lane_id.to_owned(),
-            format_bid_price(self.bid_price),
+            self.price.text.clone(),
             self.clearing_price.to_string(),
-            if self.is_qualified { "yes" } else { "no" }.to_owned(),
+            match self.qualified_units {
+                0 => "no".to_owned(),
+                count if self.has_units => format!("yes for {count}"),
+                _ => "yes".to_owned(),
+            },
         ]
     }
 }
@@ -212,13 +221,13 @@ impl<'a> Claimant<'a> {
     /// Returns each lane of [`Self::list_unconfirmed_lanes`] with the price of its bid.
     fn list_unconfirmed_bids(&self) -> Vec<LaneStep> {
         let lanes = self.list_unconfirmed_lanes().into_iter();
-        Vec::from_iter(lanes.map(|lane| (lane, self.carrier.book.lanes()[&lane].step())))
+        Vec::from_iter(lanes.map(|lane| (lane, self.carrier.book.lanes()[&lane].steps())))
     }
 
     /// Confirms those of `bids` that the book still has.
     fn confirm_bids(&mut self, bids: &[LaneStep]) {
         for (lane, step) in bids {
-            if self.carrier.book.lanes().get(lane).map(SavedLane::step) == Some(*step) {
+            if self.carrier.book.lanes().get(lane).map(SavedLane::steps) == Some(*step) {
                 self.carrier.book.confirm_bid(*lane);
             }
         }
@@ -226,16 +235,19 @@ impl<'a> Claimant<'a> {
 
     fn list_rows(&self, lanes: impl IntoIterator<Item = LaneIndex>) -> Vec<PreviewRow<'a>> {
         let create_row = |lane: LaneIndex| {
-            let (terms, step) = (
+            let (terms, steps) = (
                 self.session.get_lane(lane),
-                self.carrier.book.lanes()[&lane].step(),
+                self.carrier.book.lanes()[&lane].steps(),
             );
             let clearing_step = self.get_clearing_step(lane)?;
+            let qualified_units = (steps.as_slice()).partition_point(|step| *step <= clearing_step);
             Some(PreviewRow {
                 lane_id: &terms.id,
-                bid_price: step.map(|step| terms.get_price(step)),
+                price: BidPrice::new(terms, steps),
                 clearing_price: terms.get_price(clearing_step),
-                is_qualified: step.is_some_and(|step| step <= clearing_step),
+                is_qualified: qualified_units > 0,
+                qualified_units,
+                has_units: !terms.max_units.is_one(),
             })
         };
         lanes.into_iter().filter_map(create_row).collect()

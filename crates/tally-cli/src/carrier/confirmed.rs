@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 
 use anyhow::bail;
 use tally_client::{BidPlan, SavedLane, prepare_bid};
-use tally_protocol::LaneIndex;
-use tally_sheets::Offer;
+use tally_protocol::{LaneIndex, UnitSteps};
+use tally_sheets::{Offer, group_offers};
 
+use super::bid_price::format_steps;
 use super::send::prove_in_parallel;
 use super::session::{Carrier, Session};
-use super::status::format_bid_price;
 use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::round::format_lanes;
@@ -21,8 +21,8 @@ use crate::round::format_lanes;
 const INTERRUPTED_PREPARE: &str =
     "an interrupted `prepare` has discarded the unsent bids: pass their sheet again";
 
-/// A lane, and the step of its price or `None` for a decoy.
-pub type LaneStep = (LaneIndex, Option<u16>);
+/// A lane, and the step of each offered unit.
+pub type LaneStep = (LaneIndex, UnitSteps);
 
 /// Makes `offers` the unsent bids of the carrier's saved book.
 pub fn encrypt_offers(
@@ -32,7 +32,7 @@ pub fn encrypt_offers(
     is_confirmed: bool,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let offers = Vec::from_iter(offers.iter().map(|offer| (offer.lane, offer.step)));
+    let offers = group_offers(offers);
     let saved: &[_] = if is_confirmed { &offers } else { &[] };
     let (directory, key) = (&session.directory, carrier.key.public_key());
     // A new sheet is also the remedy for a damaged file.
@@ -94,10 +94,7 @@ pub fn describe_interrupted_sheet(
     carrier.book.replace_unsent_bids(&kept, Vec::new())?;
     let rows = new.into_iter().map(|(lane, step)| {
         let terms = session.get_lane(lane);
-        [
-            terms.id.clone(),
-            format_bid_price(step.map(|step| terms.get_price(step))),
-        ]
+        [terms.id.clone(), format_steps(terms, step)]
     });
     Ok(Some(match offers.is_empty() {
         true => format!("Warning: {INTERRUPTED_PREPARE}."),

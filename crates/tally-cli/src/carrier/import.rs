@@ -6,9 +6,9 @@ use anyhow::Context;
 use tally_protocol::LaneIndex;
 use zeroize::Zeroizing;
 
+use super::bid_price::format_steps;
 use super::confirmed::finish_encryption;
 use super::session::{DefaultRound, Options, Session};
-use super::status::format_bid_price;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
 use crate::output::{Output, format_table};
@@ -53,8 +53,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     output.print_result(&value, || report.describe(&session.round).join("\n"));
     let format_unsent_bid = |lane: &LaneIndex| {
         let (saved, terms) = (&carrier.book.lanes()[lane], session.get_lane(*lane));
-        let price = saved.step().map(|step| terms.get_price(step));
-        (!saved.bid().is_sent()).then(|| [terms.id.clone(), format_bid_price(price)])
+        (!saved.bid().is_sent()).then(|| [terms.id.clone(), format_steps(terms, saved.steps())])
     };
     let rows = Vec::from_iter(
         report

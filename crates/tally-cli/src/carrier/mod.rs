@@ -4,6 +4,7 @@ mod award_proof;
 mod awards;
 mod backup;
 mod bid;
+mod bid_price;
 mod calendar;
 mod claim;
 mod confirmed;

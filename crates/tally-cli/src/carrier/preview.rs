@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tally_client::BidPlan;
-use tally_protocol::{Lane, Price, RoundId, Timestamp};
-use tally_sheets::Offer;
+use tally_protocol::{Lane, Price, PriceTier, RoundId, Timestamp};
+use tally_sheets::{DECOY, Offer, group_offers};
 
 use super::bid::{describe_close, get_close_time};
 use super::session::{Carrier, Session};
-use super::status::format_bid_price;
 use crate::output::format_lane_table;
 
 #[derive(Serialize)]
@@ -24,6 +23,8 @@ struct PreviewRow<'a> {
     entered_price: Option<Price>,
     bid_price: Option<Price>,
     step: Option<u16>,
+    /// A lane with `max_units` has a row for each of its prices.
+    units: u8,
     is_sent: bool,
     is_hidden: bool,
 }
@@ -38,9 +39,10 @@ pub struct Preview<'a> {
 impl<'a> Preview<'a> {
     pub fn new(session: &'a Session, carrier: &Carrier, offers: &[Offer]) -> Self {
         let detail_names = &session.round.manifest().detail_names;
+        let steps = BTreeMap::from_iter(group_offers(offers));
         let create_row = |offer: &Offer| {
             let lane = session.get_lane(offer.lane);
-            let is_kept = carrier.book.plan_bid(offer.lane, offer.step) == BidPlan::Keep;
+            let is_kept = carrier.book.plan_bid(offer.lane, steps[&offer.lane]) == BidPlan::Keep;
             PreviewRow {
                 lane,
                 lane_id: &lane.id,
@@ -51,6 +53,7 @@ impl<'a> Preview<'a> {
                 entered_price: offer.price,
                 bid_price: offer.step.map(|step| lane.get_price(step)),
                 step: offer.step,
+                units: offer.step.map_or(0, |_| offer.units),
                 is_sent: is_kept && carrier.book.lanes()[&offer.lane].bid().is_sent(),
                 is_hidden: offer.is_hidden,
             }
@@ -74,7 +77,13 @@ impl<'a> Preview<'a> {
                 row.is_sent.then_some("already sent"),
                 (!row.is_sent && is_rounded(row)).then_some("rounded up"),
             ];
-            let [entered, bid] = [row.entered_price, row.bid_price].map(format_bid_price);
+            let [entered, bid] = [row.entered_price, row.bid_price].map(|price| {
+                let tier = price.map(|price| PriceTier {
+                    price,
+                    units: row.units,
+                });
+                (row.lane.format_tiers(tier.as_slice())).unwrap_or_else(|| DECOY.to_owned())
+            });
             (
                 row.lane,
                 [

@@ -7,10 +7,11 @@ use std::path::PathBuf;
 use serde::Serialize;
 use tally_client::SavedLane;
 use tally_protocol::api::encode_base64;
-use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
-use tally_sheets::{DECOY, Format, write_receipts};
+use tally_protocol::{ItemId, ItemKind, LaneIndex, Reason, RoundId};
+use tally_sheets::{Format, write_receipts};
 use utoipa::ToSchema;
 
+use super::bid_price::BidPrice;
 use super::calendar::CalendarOption;
 use super::confirmed::describe_interrupted_sheet;
 use super::recover::RefreshOptions;
@@ -40,32 +41,20 @@ pub struct Arguments {
     options: Options,
 }
 
-/// Returns a bid's price, or the word for a bid that says no at every step.
-pub fn format_bid_price(price: Option<Price>) -> String {
-    price.map_or(DECOY.to_owned(), |price| price.to_string())
-}
-
-#[derive(Clone, Copy, Serialize, ToSchema)]
-struct CountedBid {
-    #[schema(value_type = Option<String>)]
-    bid_price: Option<Price>,
-}
-
 /// The state of one saved bid or claim.
 #[derive(Serialize, ToSchema)]
 pub struct VerdictRow<'a> {
     #[serde(skip)]
     pub lane: LaneIndex,
     pub lane_id: &'a str,
-    /// The price on the grid, or null for a decoy.
-    #[schema(value_type = Option<String>)]
-    pub bid_price: Option<Price>,
+    #[serde(flatten)]
+    price: BidPrice,
     /// `accepted`, `refused`, `unknown` or `not_sent`.
     pub status: &'static str,
     /// Whether the bid is from another device, and the carrier has not confirmed it.
     is_unconfirmed: bool,
     /// For a duplicate, the bid that counts, if it was recovered.
-    counted_bid: Option<CountedBid>,
+    counted_bid: Option<BidPrice>,
     pub reason: Option<Reason>,
     remedy: Option<&'static str>,
     pub id: ItemId,
@@ -79,14 +68,14 @@ impl VerdictRow<'_> {
             ("unknown", _) => "not yet known".to_owned(),
             (status, _) => status.replace('_', " "),
         };
-        if let Some(CountedBid { bid_price }) = self.counted_bid {
-            status += &format!("; the bid that counts is {}", format_bid_price(bid_price));
+        if let Some(counted) = &self.counted_bid {
+            status += &format!("; the bid that counts is {}", counted.text);
         } else if self.is_unconfirmed {
             status += ", from another device";
         }
         [
             self.lane_id.to_owned(),
-            format_bid_price(self.bid_price),
+            self.price.text.clone(),
             status,
             format!("{:.16}", self.id),
         ]
@@ -118,7 +107,7 @@ pub fn list_verdicts<'a>(
         Some(VerdictRow {
             lane,
             lane_id: &terms.id,
-            bid_price: saved.step().map(|step| terms.get_price(step)),
+            price: BidPrice::new(terms, saved.steps()),
             status: item.status_code(),
             is_unconfirmed: saved.is_unconfirmed(),
             counted_bid: None,
@@ -171,9 +160,8 @@ impl<'a> VerdictSummary<'a> {
         for row in &mut self.lanes {
             let saved = &carrier.book.lanes()[&row.lane];
             let terms = session.get_lane(row.lane);
-            let bid_price = saved.step().map(|step| terms.get_price(step));
             row.counted_bid = (row.reason.is_some() && saved.may_be_counted())
-                .then_some(CountedBid { bid_price });
+                .then(|| BidPrice::new(terms, saved.steps()));
         }
     }
 

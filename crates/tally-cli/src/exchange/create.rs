@@ -12,7 +12,7 @@ use tally_crypto::bid::award::LaneBounds;
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    AwardRule, BidderList, Manifest, Motion, Notice, Proposal, SignedProposal, Timestamp,
+    AwardRule, BidderList, Lane, Manifest, Motion, Notice, Proposal, SignedProposal, Timestamp,
     derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
@@ -166,7 +166,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         1 => "1 lane".to_owned(),
         count => format!("{count} lanes"),
     };
-    let manifest = Manifest {
+    let mut manifest = Manifest {
         title: arguments.title.clone().unwrap_or(default_title),
         close_time: close,
         grace_ms,
@@ -174,7 +174,6 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         claim_period_ms: arguments.claim_period.as_millis().try_into()?,
         min_bids,
         step_count,
-        steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
         award_rule: arguments.award_rule,
         bidder_list: arguments.bidder_list,
         shard_count: arguments.shards,
@@ -183,6 +182,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         carriers: tally_protocol::Roster::from_iter(carriers),
         ..Manifest::default()
     };
+    manifest.steps_per_element = BidLayout::choose_steps_per_element(manifest.get_lane_capacity());
     manifest.validate()?;
     let (size, limit) = (encode(&manifest).len(), MAX_MANIFEST_SIZE);
     ensure!(
@@ -201,12 +201,33 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
 
 /// Returns the size of the notice of a carrier that declares on every lane, if every carrier's bid qualifies.
 fn get_max_notice_size(manifest: &Manifest) -> usize {
-    let (supply, scheme) = (
-        manifest.carriers.len() as u32,
-        manifest.award_rule.answer_scheme(),
-    );
-    let demands = manifest.lanes.iter().map(|lane| lane.demand);
-    (demands.map(|demand| LaneBounds { demand, supply }.get_max_notice_size(scheme))).sum()
+    let get_size = |lane: &Lane| {
+        let supply = lane.max_units.count_units(manifest.carriers.len() as u32);
+        let bounds = LaneBounds {
+            demand: lane.demand,
+            supply,
+        };
+        bounds.get_max_notice_size(manifest.award_rule.answer_scheme())
+            * usize::from(lane.max_units.get())
+    };
+    manifest.lanes.iter().map(get_size).sum()
+}
+
+/// Returns how many lanes have units, and what that does to the size of a bid, if any lane has them.
+fn describe_units(manifest: &Manifest) -> Option<String> {
+    let lanes = manifest
+        .lanes
+        .iter()
+        .filter(|lane| !lane.max_units.is_one());
+    let (lane_count, max_units) = (lanes.count(), manifest.find_max_units());
+    let bid_size = manifest
+        .get_layout()
+        .ok()
+        .filter(|_| lane_count > 0)?
+        .bid_size();
+    Some(format!(
+        "up to {max_units} a carrier on {lane_count} of the lanes; a bid takes {bid_size} bytes for each of its lane's max_units"
+    ))
 }
 
 /// `close_time` is that of `manifest`, unless the round has been extended.
@@ -236,6 +257,7 @@ fn format_terms(manifest: &Manifest, close_time: Timestamp, suspended_count: usi
                 manifest.min_bids
             )),
         ),
+        ("Units", describe_units(manifest)),
         (
             "Details",
             (!manifest.detail_names.is_empty())

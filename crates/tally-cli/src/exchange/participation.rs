@@ -116,7 +116,8 @@ impl<'a> Report<'a> {
         let lanes = (manifest.lanes.iter().zip(&accepted.by_lane).zip(is_open))
             .filter(|(_, is_open)| *is_open)
             .filter_map(|((lane, &count), _)| {
-                let required_count = lane.demand.max(manifest.min_bids);
+                let min_carrier_count = lane.demand.div_ceil(lane.max_units.get().into());
+                let required_count = min_carrier_count.max(manifest.min_bids);
                 LaneRow::new(lane, count, required_count.saturating_sub(count))
             });
         Self::new(carriers.collect(), lanes.collect(), false)
@@ -137,7 +138,9 @@ impl<'a> Report<'a> {
         let lanes = (manifest.lanes.iter().zip(summaries).zip(&unclaimed.by_lane)).filter_map(
             |((lane, summary), &count)| {
                 let supply = summary.clearing_step.and(summary.supply)?;
-                let missing_count = lane.demand.saturating_sub(supply.saturating_sub(count));
+                let missing_count = lane
+                    .demand
+                    .saturating_sub(supply.saturating_sub(lane.max_units.count_units(count)));
                 LaneRow::new(lane, summary.bid_count, missing_count)
             },
         );

@@ -51,6 +51,7 @@ impl<'a> RevokedAwards<'a> {
                         lane_ids: Vec::new(),
                     });
                     winner.lane_ids.push(&lane.id);
+                    winner.lane_ids.dedup();
                     demand += 1;
                 }
             }

@@ -35,5 +35,6 @@ mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;
 mod unattended;
+mod units;
 mod unreliable_nodes;
 mod workspace;

@@ -124,7 +124,7 @@ impl Service {
     }
 
     #[track_caller]
-    fn call_bids(
+    pub fn call_bids(
         &self,
         method: &str,
         (round, carrier_id): (u64, &str),

@@ -87,21 +87,20 @@ impl Dispute {
         self.standing.verify(&round)?;
         self.standing.verify_notice(&round, &self.notice)?;
         let standing = &self.standing.standing;
-        let index = standing
-            .lanes
-            .iter()
-            .position(|entry| entry.lane == self.lane);
-        let index = index.ok_or(DisputeError::Disclosure)?;
-        let notice = self.notice.statement.split_lanes(&round, standing)[index];
-        let verdict = (standing.lanes[index].to_position(&round, &standing.public_key))
-            .verify_disclosure(&self.disclosure, notice)
+        let notices = self.notice.statement.split_lanes(&round, standing);
+        // The disclosure opens one of the lane's units.
+        let (entry, verdict) = (standing.lanes.iter().zip(notices))
+            .filter(|(entry, _)| entry.lane == self.lane)
+            .find_map(|(entry, notice)| {
+                let position = entry.to_position(&round, &standing.public_key);
+                Some((entry, position.verify_disclosure(&self.disclosure, notice)?))
+            })
             .ok_or(DisputeError::Disclosure)?;
         let fault = match (verdict, &self.openings) {
             (Err(fault), _) => fault,
             (Ok(Decision::Relisted), Some(openings)) => {
                 openings.verify(&round, &self.standing.checkpoint.statement)?;
-                let total = standing.lanes[index].total;
-                if (openings.statement).proves_shortfall(&round, self.lane, total) {
+                if (openings.statement).proves_shortfall(&round, self.lane, entry.total) {
                     return Err(DisputeError::NoFault);
                 }
                 NoticeFault::UnprovenShortfall

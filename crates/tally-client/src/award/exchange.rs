@@ -136,8 +136,8 @@ impl<'a> Awards<'a> {
     pub fn may_have_short_lane(&self) -> bool {
         let mut lanes = (self.declarations.lanes.iter()).zip(&self.round.manifest().lanes);
         lanes.any(|(lane, terms)| {
-            let non_declarer_count = lane.non_declarers.len() as u32;
-            non_declarer_count > 0 && lane.supply.saturating_sub(non_declarer_count) < terms.demand
+            let undeclared_units = terms.max_units.count_units(lane.non_declarers.len() as u32);
+            undeclared_units > 0 && lane.supply.saturating_sub(undeclared_units) < terms.demand
         })
     }
 
@@ -198,7 +198,7 @@ impl<'a> Awards<'a> {
             .collect()
     }
 
-    /// Returns how many of the bidders that did not declare on the cleared `lane` had said yes.
+    /// Returns how many of the undeclared units on the cleared `lane` had said yes.
     pub fn count_undeclared_supply(&self, lane: LaneIndex) -> u32 {
         let supply = self.summaries[lane.0 as usize].supply.unwrap_or(0);
         supply.saturating_sub(self.get_total_counts(lane).supply())
@@ -225,7 +225,10 @@ impl<'a> Awards<'a> {
             .filter(|award| award.shortfall > 0)
         {
             let carriers = &self.declarations.lanes[award.lane.0 as usize].non_declarers;
-            let is_proven = self.count_undeclared_supply(award.lane) as usize == carriers.len();
+            // Without any one of them, the others have too few units for the undeclared supply.
+            let other_count = (carriers.len() as u32).saturating_sub(1);
+            let is_proven = self.count_undeclared_supply(award.lane)
+                > self.round.manifest().count_units(award.lane, other_count);
             for carrier in carriers {
                 let entry = &mut ranking[carrier.0 as usize];
                 entry.short_lanes.push(award.lane);

@@ -7,7 +7,8 @@ use tally_crypto::bid::award::{Decision, NoticeFault};
 use tally_crypto::bid::{BidSecret, recover_bid_secret};
 use tally_protocol::{
     AwardRule, ExchangeSigned, ItemKind, LaneAward, LaneIndex, LaneOpenings, LaneStanding,
-    LaneStatus, LaneSummary, Notice, PublishedStanding, Reason, SigningKey, VerifiedRound,
+    LaneStatus, LaneSummary, Notice, PublishedStanding, Reason, SigningKey, UnitSteps,
+    VerifiedRound,
 };
 
 use super::Dispute;
@@ -46,6 +47,16 @@ pub enum OutcomeKind {
 }
 
 impl OutcomeKind {
+    /// A lane's outcome is that of its unit with the highest precedence.
+    fn get_precedence(self) -> u8 {
+        match self {
+            Self::InvalidNotice(_) => 3,
+            Self::Awarded => 2,
+            Self::AboveClearingPrice => 0,
+            _ => 1,
+        }
+    }
+
     /// The code in JSON and CSV.
     pub fn code(self) -> &'static str {
         match self {
@@ -70,17 +81,31 @@ impl OutcomeKind {
 pub struct LaneOutcome {
     /// The lane.
     pub lane: LaneIndex,
-    /// The lowest step at which the bid says yes, or `None` for no at every step.
-    pub step: Option<u16>,
+    /// The lowest step at which each offered unit says yes.
+    pub steps: UnitSteps,
+    /// The number of units that the carrier hauls.
+    pub awarded_units: u8,
+    /// The step of the unit that `kind` is about, or `None` if that says no at every step.
+    step: Option<u16>,
     /// The lane's result.
     pub summary: LaneSummary,
-    /// How the bid has fared.
+    /// How the bid has fared. It is `Awarded` if any unit is, and no notice is wrong.
     pub kind: OutcomeKind,
     /// Whether the lane has a notice, and may be re-listed by openings that are not loaded.
     is_relisting_unknown: bool,
 }
 
 impl LaneOutcome {
+    /// Adds the outcome of another unit of the lane.
+    fn add_unit(&mut self, unit: Self) {
+        let steps = self.steps.as_slice().iter().copied().chain(unit.step);
+        self.steps = UnitSteps::new(steps).unwrap_or(self.steps);
+        self.awarded_units += unit.awarded_units;
+        if unit.kind.get_precedence() > self.kind.get_precedence() {
+            (self.kind, self.step) = (unit.kind, unit.step);
+        }
+    }
+
     /// Returns whether checking the outcome takes [`CarrierAwards::openings`]. That holds for every
     /// declarer of a lane or for none, so asking nodes for them tells them nothing.
     pub fn needs_openings(&self) -> bool {
@@ -146,6 +171,12 @@ impl LaneOutcome {
     /// Returns one sentence for the carrier on why the outcome is what it is.
     pub fn explain(&self, rule: AwardRule) -> String {
         let text = match self.kind {
+            OutcomeKind::Awarded if self.steps.as_slice().len() > 1 => {
+                let (awarded, offered) = (self.awarded_units, self.steps.as_slice().len());
+                return format!(
+                    "You haul {awarded} of your {offered} units at the clearing price."
+                );
+            }
             OutcomeKind::Awarded => "You haul this lane at the clearing price.",
             OutcomeKind::LostDraw if rule == AwardRule::CheapestFirst => {
                 "Your bid qualified, but cheaper bids and bids drawn before yours fill the demand."
@@ -168,7 +199,7 @@ impl LaneOutcome {
                 "The bids do not meet the demand at any price, so nobody is awarded."
             }
             OutcomeKind::NoClearingPrice => "Too few carriers bid, so nobody is awarded.",
-            OutcomeKind::AboveClearingPrice if self.step.is_none() => {
+            OutcomeKind::AboveClearingPrice if self.steps.get_lowest().is_none() => {
                 "Your bid says no at every price."
             }
             OutcomeKind::AboveClearingPrice => "Your price is above the clearing price.",
@@ -185,7 +216,7 @@ impl LaneOutcome {
     }
 }
 
-/// A declaration with what opens its notice. Opening takes milliseconds, so a page does it on workers.
+/// One unit's declaration with what opens its notice. Opening takes milliseconds, so a page does it on workers.
 /// It can reveal the bid's price.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct SealedLane {
@@ -288,11 +319,9 @@ impl CarrierAwards {
         book: &BidBook,
         opened_lanes: &[OpenedLane],
     ) -> Vec<LaneOutcome> {
-        let mut outcomes = BTreeMap::new();
-        let mut insert_outcome = |lane: LaneIndex, step, kind| {
-            let Some(&summary) = summaries.get_summary(lane) else {
-                return;
-            };
+        let create_outcome = |lane: LaneIndex, steps: UnitSteps, kind| {
+            let step = steps.get_lowest();
+            let summary = *summaries.get_summary(lane)?;
             let kind = match (kind, summary.clearing_step) {
                 _ if summary.is_withdrawn => OutcomeKind::Withdrawn,
                 (
@@ -309,54 +338,58 @@ impl CarrierAwards {
                 }
                 _ => kind,
             };
-            outcomes.insert(
+            Some(LaneOutcome {
                 lane,
-                LaneOutcome {
-                    lane,
-                    step,
-                    summary,
-                    kind,
-                    is_relisting_unknown: self.is_relisting_unknown(round, lane, &summary),
-                },
-            );
+                steps,
+                awarded_units: (kind == OutcomeKind::Awarded).into(),
+                step,
+                summary,
+                kind,
+                is_relisting_unknown: self.is_relisting_unknown(round, lane, &summary),
+            })
         };
-        for (&lane, saved) in book.lanes() {
-            insert_outcome(
-                lane,
-                saved.step(),
-                self.get_claim_state(round, key, lane, saved),
-            );
+        let mut outcomes = BTreeMap::<_, LaneOutcome>::new();
+        let units = opened_lanes.iter().filter_map(|opened| {
+            let kind = self.get_notice_state(round, opened);
+            create_outcome(opened.entry.lane, opened.step.into(), kind)
+        });
+        for unit in units {
+            let entry = outcomes.entry(unit.lane);
+            entry.and_modify(|lane| lane.add_unit(unit)).or_insert(unit);
         }
-        for &OpenedLane {
-            entry,
-            step,
-            verdict,
-        } in opened_lanes
-        {
-            let kind = match verdict {
-                None => OutcomeKind::Claimed,
-                Some(Ok(Decision::Awarded)) => match &self.openings {
-                    Some(signed) if signed.statement.relisted_lanes.contains_key(&entry.lane) => {
-                        OutcomeKind::InvalidNotice(NoticeFault::RelistingIgnored)
-                    }
-                    _ => OutcomeKind::Awarded,
-                },
-                Some(Ok(Decision::Outranked)) => OutcomeKind::LostDraw,
-                Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
-                Some(Ok(Decision::Relisted)) => match &self.openings {
-                    None => OutcomeKind::Relisted { is_proven: false },
-                    Some(signed)
-                        if (signed.statement).proves_shortfall(round, entry.lane, entry.total) =>
-                    {
-                        OutcomeKind::Relisted { is_proven: true }
-                    }
-                    Some(_) => OutcomeKind::InvalidNotice(NoticeFault::UnprovenShortfall),
-                },
-                Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
-            };
-            insert_outcome(entry.lane, step, kind);
+        for (&lane, saved) in book.lanes() {
+            let kind = self.get_claim_state(round, key, lane, saved);
+            if let Some(outcome) = create_outcome(lane, saved.steps(), kind) {
+                outcomes.entry(lane).or_insert(outcome);
+            }
         }
         outcomes.into_values().collect()
+    }
+
+    /// Returns the outcome of a declared unit, if it says yes at the clearing price.
+    fn get_notice_state(&self, round: &VerifiedRound, opened: &OpenedLane) -> OutcomeKind {
+        let entry = &opened.entry;
+        match opened.verdict {
+            None => OutcomeKind::Claimed,
+            Some(Ok(Decision::Awarded)) => match &self.openings {
+                Some(signed) if signed.statement.relisted_lanes.contains_key(&entry.lane) => {
+                    OutcomeKind::InvalidNotice(NoticeFault::RelistingIgnored)
+                }
+                _ => OutcomeKind::Awarded,
+            },
+            Some(Ok(Decision::Outranked)) => OutcomeKind::LostDraw,
+            Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
+            Some(Ok(Decision::Relisted)) => match &self.openings {
+                None => OutcomeKind::Relisted { is_proven: false },
+                Some(signed)
+                    if (signed.statement).proves_shortfall(round, entry.lane, entry.total) =>
+                {
+                    OutcomeKind::Relisted { is_proven: true }
+                }
+                Some(_) => OutcomeKind::InvalidNotice(NoticeFault::UnprovenShortfall),
+            },
+            Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
+        }
     }
 
     /// Returns the evidence about the notice of `lane`, if there is one. It proves something only
@@ -368,10 +401,18 @@ impl CarrierAwards {
         book: &BidBook,
         lane: LaneIndex,
     ) -> Option<Dispute> {
-        let entry = self
-            .list_declared()
+        let is_invalid = |opened: &OpenedLane| {
+            matches!(
+                self.get_notice_state(round, opened),
+                OutcomeKind::InvalidNotice(_)
+            )
+        };
+        let sealed_lanes = self.list_sealed_lanes(round, book);
+        let units = sealed_lanes
             .iter()
-            .find(|entry| entry.lane == lane)?;
+            .filter(|sealed| sealed.entry.lane == lane);
+        let opened = units.filter_map(|sealed| sealed.open(round, key));
+        let entry = &opened.min_by_key(|opened| !is_invalid(opened))?.entry;
         let position = entry.to_position(round, &key.public_key());
         Some(Dispute {
             round: round.certified().get_terms(),
@@ -395,7 +436,8 @@ impl CarrierAwards {
             let non_declarer_count = summary
                 .bid_count
                 .saturating_sub(entries[index].declarer_count);
-            let min_supply = entries[index].supply.saturating_sub(non_declarer_count);
+            let undeclared_units = round.manifest().count_units(lane, non_declarer_count);
+            let min_supply = entries[index].supply.saturating_sub(undeclared_units);
             min_supply < round.manifest().lanes[lane.0 as usize].demand
         };
         let position = entries.binary_search_by_key(&lane, |entry| entry.lane);
@@ -463,10 +505,7 @@ fn recover_secret(
     key: &SigningKey,
     entry: &LaneStanding,
 ) -> Option<BidSecret> {
-    recover_bid_secret(
-        round.encryption_key(),
-        &key.derive_root_secret(),
-        &round.get_bid_context(&key.public_key(), entry.lane),
-        &entry.answer[0],
-    )
+    let (bid_key, root) = (round.encryption_key(), key.derive_root_secret());
+    (round.list_bid_contexts(&key.public_key(), entry.lane))
+        .find_map(|context| recover_bid_secret(bid_key, &root, &context, &entry.answer[0]))
 }

@@ -92,7 +92,7 @@ pub struct AwardProof {
     pub entry: RosterEntry,
     /// The certified and signed documents.
     pub record: AwardRecord,
-    /// What opens the notice of each proven lane, in ascending order of lane.
+    /// What opens the notice of each proven unit, in the order of the standing.
     pub disclosures: Vec<(LaneIndex, [u8; DISCLOSURE_SIZE])>,
 }
 
@@ -114,6 +114,8 @@ pub struct ProvenAwards {
 pub struct ProvenLane {
     /// The lane's identifier.
     pub lane_id: String,
+    /// The number of units that it hauls, at least.
+    pub units: u8,
     /// The price at which it hauls.
     pub clearing_price: Price,
     /// The currency of that price.
@@ -126,7 +128,7 @@ pub enum AwardProofError {
     /// A document is not certified or signed.
     #[error(transparent)]
     Document(#[from] DocumentError),
-    /// The list of lanes is empty or repeats one.
+    /// The list of lanes is empty or out of order.
     #[error("it has no lanes, or they are not in ascending order")]
     LaneOrder,
     /// The disclosure of this lane is invalid, or opens another decision.
@@ -147,27 +149,34 @@ impl AwardProof {
             return Err(DocumentError::RosterEntry.into());
         }
         self.record.verify(round, &carrier.public_key)?;
-        if self.disclosures.is_empty() || !self.disclosures.is_sorted_by(|a, b| a.0 < b.0) {
+        if self.disclosures.is_empty() || !self.disclosures.is_sorted_by_key(|(lane, _)| lane) {
             return Err(AwardProofError::LaneOrder);
         }
         let standing = &self.record.standing.standing;
         let notices = self.record.notice.statement.split_lanes(round, standing);
-        let verify_lane = |lane: LaneIndex, disclosure| {
-            let index = (standing.lanes).binary_search_by_key(&lane, |declared| declared.lane);
-            let index = index.ok()?;
-            let position = standing.lanes[index].to_position(round, &carrier.public_key);
-            let decision = position.verify_disclosure(disclosure, notices[index])?;
+        // Each element of the standing is consumed, so no unit is proven twice.
+        let mut declared = standing.lanes.iter().zip(notices);
+        let mut verify_lane = |disclosures: &[(LaneIndex, _)]| {
+            for (lane, disclosure) in disclosures {
+                let mut units = declared.by_ref().filter(|(entry, _)| entry.lane == *lane);
+                let decision = units.find_map(|(entry, notice)| {
+                    (entry.to_position(round, &carrier.public_key))
+                        .verify_disclosure(disclosure, notice)
+                })?;
+                (decision == Ok(Decision::Awarded)).then_some(())?;
+            }
+            let lane = disclosures[0].0;
             let summary = self.record.overview.summaries.lanes.get(lane.0 as usize)?;
             let (terms, clearing_step) = manifest.get_lane(lane).zip(summary.clearing_step)?;
-            (decision == Ok(Decision::Awarded)).then(|| ProvenLane {
+            Some(ProvenLane {
                 lane_id: terms.id.clone(),
+                units: disclosures.len() as u8,
                 clearing_price: terms.get_price(clearing_step),
                 currency: terms.currency.clone(),
             })
         };
-        let lanes = self.disclosures.iter().map(|(lane, disclosure)| {
-            verify_lane(*lane, disclosure).ok_or(AwardProofError::NotAwarded(*lane))
-        });
+        let lanes = (self.disclosures.chunk_by(|left, right| left.0 == right.0))
+            .map(|units| verify_lane(units).ok_or(AwardProofError::NotAwarded(units[0].0)));
         Ok(ProvenAwards {
             round: round.id(),
             title: manifest.title.clone(),

@@ -7,8 +7,8 @@ use tally_crypto::bid::BidSecret;
 use tally_crypto::bid::award::prove_declaration;
 use tally_protocol::{Item, LaneIndex, LaneSummary, PublicKey, VerifiedRound};
 
-use super::{BidBook, BookError, SavedItem, SavedLane, read_secret, write_secret};
-use crate::PrepareError;
+use super::{BidBook, BookError, SavedItem, SavedLane};
+use crate::{PrepareError, UnitSecrets};
 
 /// A bid on a cleared lane. It reveals the price.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -18,12 +18,11 @@ pub struct UndeclaredBid {
     /// The lane's clearing step.
     pub clearing_step: u16,
     /// The bid's secret.
-    #[borsh(serialize_with = "write_secret", deserialize_with = "read_secret")]
-    pub secret: BidSecret,
+    pub secret: UnitSecrets,
 }
 
 impl UndeclaredBid {
-    /// Encrypts the bid's answer at the clearing price to the exchange, and proves it.
+    /// Encrypts each unit's answer at the clearing price to the exchange, and proves it.
     pub fn prepare_declaration(
         &self,
         round: &VerifiedRound,
@@ -37,7 +36,16 @@ impl UndeclaredBid {
             round.award_key(),
             round.get_claim_context(carrier, self.lane),
         );
-        let bytes = prove_declaration(key, &context, &self.secret, self.clearing_step, rng)?;
+        let mut bytes = Vec::new();
+        for secret in &self.secret.0 {
+            bytes.extend(prove_declaration(
+                key,
+                &context,
+                secret,
+                self.clearing_step,
+                rng,
+            )?);
+        }
         Ok(Item {
             lane: self.lane,
             bytes: bytes.into(),
@@ -52,12 +60,11 @@ impl SavedLane {
         summary.clearing_step.is_some() && self.may_be_counted() && is_undeclared
     }
 
-    /// Returns the bid's secret if its ciphertext starts with `ephemeral`.
+    /// Returns the secret of the unit whose ciphertext starts with `ephemeral`.
     pub(crate) fn find_secret(&self, ephemeral: &PointBytes) -> Option<&BidSecret> {
-        self.bid
-            .bytes
-            .starts_with(ephemeral)
-            .then_some(&self.secret)
+        let bid_size = (self.bid.bytes.len() / self.secret.0.len()).max(1);
+        let mut units = self.bid.bytes.chunks(bid_size).zip(&self.secret.0);
+        units.find_map(|(bid, secret)| bid.starts_with(ephemeral).then_some(secret))
     }
 }
 

@@ -155,7 +155,7 @@ fn merge_lane(lane: LaneIndex, own: &mut SavedLane, incoming: SavedLane, report:
     }
     match (own.bid.get_precedence(), incoming.bid.get_precedence()) {
         (Precedence::Undecided, Precedence::Undecided) => report.undecided.push(lane),
-        (Precedence::Unsent, Precedence::Unsent) if own.step() != incoming.step() => {
+        (Precedence::Unsent, Precedence::Unsent) if own.steps() != incoming.steps() => {
             report.kept_unsent.push(lane);
         }
         (own_precedence, incoming_precedence) if incoming_precedence > own_precedence => {

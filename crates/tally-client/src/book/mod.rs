@@ -12,11 +12,10 @@ mod recovery;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_crypto::bid::BidSecret;
 use tally_protocol::encoding::{DecodeError, decode, decode_versioned, encode, hash};
 use tally_protocol::{
     Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, Submission,
-    SubmissionError, VerifiedRound,
+    SubmissionError, UnitSteps, VerifiedRound,
 };
 use zeroize::Zeroizing;
 
@@ -24,7 +23,9 @@ pub use self::declarations::UndeclaredBid;
 pub use self::merge::MergeReport;
 pub use self::receipts::RowEvidence;
 pub use self::recovery::{RecordedItems, Recovery, RecoveryScope, RecoveryStep, recover_bid};
-use crate::{EvidenceError, ItemReport, PreparedBid, Subject, Verdict, sign_submissions};
+use crate::{
+    EvidenceError, ItemReport, PreparedBid, Subject, UnitSecrets, Verdict, sign_submissions,
+};
 
 const MAGIC: &[u8] = b"TALLYBK";
 /// The lanes of the unconfirmed bids follow a book of this version. Version 1 ends after the book.
@@ -112,8 +113,7 @@ impl SavedItem {
 /// A carrier's bid on one lane.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SavedLane {
-    #[borsh(serialize_with = "write_secret", deserialize_with = "read_secret")]
-    secret: BidSecret,
+    secret: UnitSecrets,
     bid: SavedItem,
     claim: Option<SavedItem>,
     /// [`BidBook::to_bytes`] stores this after the book.
@@ -121,19 +121,10 @@ pub struct SavedLane {
     is_unconfirmed: bool,
 }
 
-fn write_secret(secret: &BidSecret, writer: &mut impl std::io::Write) -> std::io::Result<()> {
-    secret.to_bytes().serialize(writer)
-}
-
-fn read_secret(reader: &mut impl std::io::Read) -> std::io::Result<BidSecret> {
-    BidSecret::from_bytes(&Zeroizing::new(Vec::deserialize_reader(reader)?))
-        .map_err(std::io::Error::other)
-}
-
 impl SavedLane {
-    /// The lowest step at which the bid says yes, or `None` for no at every step.
-    pub fn step(&self) -> Option<u16> {
-        self.secret.step()
+    /// The lowest step at which each offered unit says yes.
+    pub fn steps(&self) -> UnitSteps {
+        self.secret.steps()
     }
 
     /// The bid.
@@ -173,15 +164,15 @@ impl SavedLane {
     }
 }
 
-/// What bidding a step on a lane would do.
+/// What bidding some steps on a lane would do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BidPlan {
     /// The bid has to be encrypted and passed to [`BidBook::insert_bid`].
     Encrypt,
     /// The book has this bid already.
     Keep,
-    /// A bid at this other step has been sent.
-    Conflict(Option<u16>),
+    /// A bid at these other steps has been sent.
+    Conflict(UnitSteps),
 }
 
 /// One carrier's bids in one round. It reveals the prices, so store it privately.
@@ -265,15 +256,16 @@ impl BidBook {
         ))
     }
 
-    /// Returns what bidding `step` on `lane` would do.
-    pub fn plan_bid(&self, lane: LaneIndex, step: Option<u16>) -> BidPlan {
+    /// Returns what bidding `steps` on `lane` would do.
+    pub fn plan_bid(&self, lane: LaneIndex, steps: impl Into<UnitSteps>) -> BidPlan {
+        let steps = steps.into();
         match self
             .lanes
             .get(&lane)
             .filter(|saved| !saved.bid.is_defective())
         {
-            Some(saved) if saved.step() == step => BidPlan::Keep,
-            Some(saved) if saved.bid.is_sent() => BidPlan::Conflict(saved.step()),
+            Some(saved) if saved.steps() == steps => BidPlan::Keep,
+            Some(saved) if saved.bid.is_sent() => BidPlan::Conflict(saved.steps()),
             _ => BidPlan::Encrypt,
         }
     }
@@ -299,10 +291,10 @@ impl BidBook {
     /// Returns those of `offers`, as lanes and steps, that have to be encrypted.
     pub fn list_missing_bids(
         &self,
-        offers: &[(LaneIndex, Option<u16>)],
-    ) -> Result<Vec<(LaneIndex, Option<u16>)>, BookError> {
-        let plan_offer = |&(lane, step)| match self.plan_bid(lane, step) {
-            BidPlan::Encrypt => Some(Ok((lane, step))),
+        offers: &[(LaneIndex, UnitSteps)],
+    ) -> Result<Vec<(LaneIndex, UnitSteps)>, BookError> {
+        let plan_offer = |&(lane, steps)| match self.plan_bid(lane, steps) {
+            BidPlan::Encrypt => Some(Ok((lane, steps))),
             BidPlan::Keep => None,
             BidPlan::Conflict(_) => Some(Err(BookError::AlreadySent(lane))),
         };
@@ -316,12 +308,12 @@ impl BidBook {
     /// After an error, the book is unchanged.
     pub fn replace_unsent_bids(
         &mut self,
-        offers: &[(LaneIndex, Option<u16>)],
+        offers: &[(LaneIndex, UnitSteps)],
         bids: Vec<PreparedBid>,
     ) -> Result<usize, BookError> {
         let mut bids: BTreeMap<_, _> = bids
             .into_iter()
-            .map(|bid| ((bid.item.lane, bid.secret.step()), bid))
+            .map(|bid| ((bid.item.lane, bid.secret.steps()), bid))
             .collect();
         let new_bids: Vec<_> = self
             .list_missing_bids(offers)?

@@ -15,7 +15,7 @@ use tally_protocol::{
 };
 
 use super::{BidBook, SavedItem, SavedLane};
-use crate::{Document, DocumentError, PreparedBid, Verdict};
+use crate::{Document, DocumentError, PreparedBid, UnitSecrets, Verdict};
 
 /// A carrier's own signed items, which one node reports as accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,8 +32,8 @@ impl RecordedItems {
 
         let layout = round.layout();
         let claim_size = (layout.claim_proof_size()).max(round.award_key().declaration_size());
-        let lane_size = layout.bid_size() + claim_size + 2 * SUBMISSION_OVERHEAD;
-        lane_size as u64 * round.manifest().lanes.len() as u64
+        let overhead = 2 * SUBMISSION_OVERHEAD as u64 * round.manifest().lanes.len() as u64;
+        (layout.bid_size() + claim_size) as u64 * u64::from(round.max_bid_count()) + overhead
     }
 
     /// Decodes the body of `GET /v1/rounds/{round}/carriers/{key}/submissions`, and checks that
@@ -77,13 +77,15 @@ impl RecordedItems {
 /// Finds the price of one bid of [`RecoveryStep::OpenBids`]. It fails if the bid's randomness was
 /// not derived from `key`.
 pub fn recover_bid(round: &VerifiedRound, key: &SigningKey, item: &Item) -> Option<PreparedBid> {
-    let (root, context) = (
+    let (root, mut bids) = (
         key.derive_root_secret(),
-        round.get_bid_context(&key.public_key(), item.lane),
+        item.bytes.chunks(round.layout().bid_size()),
     );
+    let secrets = (round.list_bid_contexts(&key.public_key(), item.lane))
+        .map(|context| recover_bid_secret(round.encryption_key(), &root, &context, bids.next()?));
     Some(PreparedBid {
         item: item.clone(),
-        secret: recover_bid_secret(round.encryption_key(), &root, &context, &item.bytes)?,
+        secret: UnitSecrets(secrets.collect::<Option<_>>()?),
     })
 }
 
@@ -326,7 +328,7 @@ impl BidBook {
             let replaced = self.lanes.get(&item.lane);
             let saved = SavedLane {
                 is_unconfirmed: replaced
-                    .is_none_or(|saved| saved.is_unconfirmed || saved.step() != secret.step()),
+                    .is_none_or(|saved| saved.is_unconfirmed || saved.steps() != secret.steps()),
                 secret,
                 bid: SavedItem::from_recorded(&item),
                 claim: None,

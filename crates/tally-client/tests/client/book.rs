@@ -41,7 +41,10 @@ fn sent_bid_is_resent_unchanged_and_never_replaced() -> TestResult {
 
     let mut resumed = BidBook::from_bytes(&round, &key.public_key(), &book.to_bytes())?;
     assert_eq!(resumed.plan_bid(lane, Some(5)), BidPlan::Keep);
-    assert_eq!(resumed.plan_bid(lane, Some(6)), BidPlan::Conflict(Some(5)));
+    assert_eq!(
+        resumed.plan_bid(lane, Some(6)),
+        BidPlan::Conflict(Some(5).into())
+    );
     assert_eq!(resumed.replace_unsent_bids(&[], Vec::new()), Ok(0));
     let second_bid = prepare_bid(&round, &key, lane, Some(5), &mut create_rng())?;
     assert_eq!(
@@ -216,7 +219,7 @@ fn unreadable_bid_is_reported_and_a_sent_bid_is_kept() -> TestResult {
 fn list_states(book: &BidBook) -> Vec<(Option<u16>, &'static str)> {
     let lanes = book.lanes().values();
     lanes
-        .map(|saved| (saved.step(), saved.bid().status_code()))
+        .map(|saved| (saved.steps().get_lowest(), saved.bid().status_code()))
         .collect()
 }
 
@@ -246,7 +249,8 @@ fn release_has_exactly_the_last_offers() -> TestResult {
         create_book(&[Some(5), Some(6), Some(7)])?,
         get_carrier_key(),
     );
-    let offers = [(LaneIndex(0), Some(5)), (LaneIndex(1), Some(9))];
+    let offers =
+        [(LaneIndex(0), Some(5)), (LaneIndex(1), Some(9))].map(|(lane, step)| (lane, step.into()));
     assert_eq!(book.list_missing_bids(&offers)?, offers[1..]);
     assert_eq!(
         book.replace_unsent_bids(&offers, Vec::new()),

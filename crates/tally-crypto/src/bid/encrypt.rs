@@ -44,6 +44,9 @@ pub struct BidSecret {
 }
 
 impl BidSecret {
+    /// The length of [`Self::to_bytes`].
+    pub const SIZE: usize = 35;
+
     pub(super) fn new(slot: u16, step_count: u16, randomness: Scalar) -> Self {
         Self {
             step: u16::conditional_select(&slot, &NO_STEP, slot.ct_eq(&step_count)),

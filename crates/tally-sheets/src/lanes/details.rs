@@ -4,7 +4,8 @@ use tally_protocol::Manifest;
 
 use super::LaneOptions;
 use crate::header::Header;
-use crate::prices::{PRICE, ROUND};
+use crate::lane_columns::MAX_UNITS;
+use crate::prices::{PRICE, ROUND, UNITS};
 use crate::words::{is_listed, normalize_name, split_words};
 use crate::{Errors, SheetError, Table};
 
@@ -96,7 +97,9 @@ pub(super) fn select_details<'a>(
             )
         } else if selected.iter().any(|other| has_title(other, title)) {
             "appears twice; rename it".to_owned()
-        } else if ROUND.is_named_by(header) {
+        } else if ROUND.is_named_by(header)
+            || has_title(header, UNITS.name) && table.get_header(MAX_UNITS).is_some()
+        {
             "has the name of a column of the carriers' sheet; rename it".to_owned()
         } else if PRICE
             .select_headers(&[PRICE.name, title].map(Header::from_title))

@@ -3,7 +3,7 @@
 mod details;
 mod notes;
 
-use tally_protocol::{Lane, Manifest, Price};
+use tally_protocol::{Lane, Manifest, MaxUnits, Price};
 
 use self::details::{is_explained, is_known_detail, select_details};
 use self::notes::{check_ignored_rows, read_stated_currencies};
@@ -15,7 +15,7 @@ use crate::identifiers::{
     IdShapes, UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count,
     get_manifest_text,
 };
-use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
+use crate::lane_columns::{CURRENCY, DESTINATION, LANE, MAX_UNITS, ORIGIN};
 use crate::sections::Sections;
 use crate::stated_currency::StatedCurrencies;
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError, Table};
@@ -80,6 +80,7 @@ pub fn read_lanes(
         MIN_PRICE,
         PRICE_STEP,
         DEMAND,
+        MAX_UNITS,
         MAX_PRICE,
         CURRENCY,
     ];
@@ -119,6 +120,7 @@ pub fn read_lanes(
         errors.record(require_positive(PRICE_STEP, price_step != Some(Price(0))));
         let demand = errors.record(row.get_count(DEMAND, options.separator));
         errors.record(require_positive(DEMAND, demand != Some(0)));
+        let max_units = errors.record(get_max_units(row));
         let currency = errors
             .record(get_currency(&currencies, row, options, separator))
             .flatten();
@@ -128,13 +130,13 @@ pub fn read_lanes(
             .collect();
         let create_lane = || {
             Some(Lane {
-                max_units: Default::default(),
                 id: id?,
                 origin: origin?,
                 destination: destination?,
                 min_price: min_price?,
                 price_step: price_step?,
                 demand: demand?,
+                max_units: max_units?,
                 currency: currency
                     .map(|currency| currency.to_string())
                     .unwrap_or_default(),
@@ -168,6 +170,17 @@ pub fn read_lanes(
         lanes,
         detail_names,
         warnings,
+    })
+}
+
+fn get_max_units(row: Row) -> Result<MaxUnits, SheetError> {
+    if row.is_blank(MAX_UNITS) {
+        return Ok(MaxUnits::ONE);
+    }
+    let (count, limit) = (row.get_count(MAX_UNITS, None)?, MaxUnits::LIMIT);
+    (u8::try_from(count).ok().and_then(MaxUnits::new)).ok_or_else(|| {
+        let message = format!("max_units is {count}; expected 1 to {limit}, or a blank for 1");
+        row.create_error(MAX_UNITS, message)
     })
 }
 
@@ -264,13 +277,13 @@ mod tests {
     fn european_sheet_with_a_title_is_read_exactly() {
         let text = "\u{feff}Week 7;;\r\n\r\nLane;From;To;Min price (€);Step;Demand;Mode\r\n007;Köln;Lyon;1.850,10 €;2,50;3;x\r\n";
         let expected = Lane {
-            max_units: Default::default(),
             id: "007".to_owned(),
             origin: "Köln".to_owned(),
             destination: "Lyon".to_owned(),
             min_price: Price(1_850_100_000),
             price_step: Price(2_500_000),
             demand: 3,
+            max_units: MaxUnits::ONE,
             currency: "EUR".to_owned(),
             details: vec!["x".to_owned()],
         };

@@ -1,7 +1,10 @@
 //! Prices on lanes with `max_units`.
 
 use tally_protocol::{LaneIndex, Manifest, MaxUnits, RoundId};
-use tally_sheets::{Format, Offer, group_offers, parse_offers, write_lane_sheet};
+use tally_sheets::{
+    Format, LaneOptions, Offer, group_offers, parse_offers, read_lanes, write_lane_sheet,
+    write_lanes,
+};
 
 use crate::fixture::*;
 
@@ -148,4 +151,23 @@ fn typed_text_has_units_and_several_prices() {
         assert_error_contains(parse(0, text), expected);
     }
     assert!(parse(1, "2 x 1000").is_err());
+}
+
+#[test]
+fn lane_sheet_has_an_optional_max_units() -> TestResult {
+    let manifest = create_unit_manifest();
+    let sheet = write_lanes(&manifest, &manifest.lanes, Format::Xlsx)?;
+    assert_eq!(
+        read_lanes(&sheet, 256, &LaneOptions::default())?.lanes,
+        manifest.lanes
+    );
+    assert_eq!(
+        count_lanes("HEADER,Max units\nA,x,y,1,1,9,\nB,x,y,1,1,9,16")?,
+        2
+    );
+    for count in ["0", "17", "300", "2.5"] {
+        let result = count_lanes(&format!("HEADER,max_units\nA,x,y,1,1,9,{count}"));
+        assert_error_contains(result, "cell G2: max_units");
+    }
+    Ok(())
 }

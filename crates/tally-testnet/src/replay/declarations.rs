@@ -193,7 +193,8 @@ impl Replay<'_> {
                     let bid = UndeclaredBid {
                         lane,
                         clearing_step: summaries[lane.0 as usize].clearing_step.unwrap_or_default(),
-                        secret: derive_bid_secret(round.encryption_key(), &root, &context, step)?,
+                        secret: derive_bid_secret(round.encryption_key(), &root, &context, step)?
+                            .into(),
                     };
                     items.push(bid.prepare_declaration(round, &public_key, &mut rng)?);
                 }

@@ -154,6 +154,8 @@ struct LaneTerms<'a> {
     price_step: Price,
     /// The number of carriers needed.
     demand: u32,
+    /// The most units that one carrier can offer.
+    max_units: u8,
     details: BTreeMap<&'a String, &'a String>,
 }
 
@@ -193,6 +195,7 @@ async fn get_round(
         max_price: lane.get_price(manifest.step_count - 1),
         price_step: lane.price_step,
         demand: lane.demand,
+        max_units: lane.max_units.get(),
         details: manifest.detail_names.iter().zip(&lane.details).collect(),
     });
     let terms = RoundTerms {

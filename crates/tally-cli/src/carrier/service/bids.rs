@@ -1,13 +1,13 @@
 //! Replaces and reads a carrier's bids for the API.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use anyhow::{anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, LaneIndex, Manifest, Price, Timestamp};
-use tally_sheets::{DECOY, DecimalSeparator, Offer, parse_offer};
+use tally_sheets::{DECOY, DecimalSeparator, Offer, check_units, group_offers, parse_offer};
 use utoipa::ToSchema;
 
 use super::Service;
@@ -26,7 +26,7 @@ use crate::round::list_lane_ids;
 /// The `send_at` of bids that are only prepared.
 const NEVER: &str = "never";
 
-/// The price on one lane.
+/// A price on one lane. A lane with `max_units` can have several.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct RequestedBid {
@@ -36,6 +36,8 @@ struct RequestedBid {
     #[serde(default)]
     #[schema(value_type = String, required)]
     price: Value,
+    /// The number of units at this price, by default 1. A lane's sum is at most its `max_units`.
+    units: Option<u8>,
 }
 
 /// A carrier's unsent bids, and when to send them.
@@ -73,12 +75,26 @@ fn parse_bid(manifest: &Manifest, lane: LaneIndex, price: &Value) -> anyhow::Res
 
 impl BidsRequest {
     fn parse_offers(&self, round: &ServedRound) -> Result<Vec<Offer>, LaneErrors> {
-        let (mut offers, mut errors, mut lanes) = (Vec::new(), Vec::new(), HashSet::new());
+        let (mut offers, mut errors, mut lanes) = (Vec::new(), Vec::new(), HashMap::new());
+        let manifest = round.get_terms().manifest();
         for bid in &self.bids {
+            let mut add_offer = |lane: LaneIndex| {
+                let terms = &manifest.lanes[lane.0 as usize];
+                let is_repeated = lanes.contains_key(&lane) && terms.max_units.is_one();
+                let lane_offers: &mut Vec<Offer> = lanes.entry(lane).or_default();
+                ensure!(!is_repeated, "the request repeats the lane");
+                let units = bid.units.unwrap_or(1);
+                let offer = Offer {
+                    units,
+                    ..parse_bid(manifest, lane, &bid.price)?
+                };
+                check_units(terms, &[&lane_offers[..], &[offer]].concat())?;
+                lane_offers.push(offer);
+                Ok(offer)
+            };
             let result = match round.lane_indices.get(&bid.lane_id) {
                 None => Err(anyhow!("the round has no such lane")),
-                Some(lane) if !lanes.insert(lane) => Err(anyhow!("the request repeats the lane")),
-                Some(lane) => parse_bid(round.get_terms().manifest(), *lane, &bid.price),
+                Some(lane) => add_offer(*lane),
             };
             match result {
                 Ok(offer) => offers.push(offer),
@@ -164,7 +180,7 @@ pub fn replace_bids(
         check_offers(&session, &carrier, &offers)
             .map_err(|error| ExitStatus::Failed.attach(error))?;
     }
-    let offers = Vec::from_iter(offers.iter().map(|offer| (offer.lane, offer.step)));
+    let offers = group_offers(&offers);
     encrypt_unsent_bids(&session, &mut carrier, offers.clone(), &served.output)?;
     // From this write on, the service sends these offers or none, whatever the saved book has.
     match send_time.filter(|_| carrier.book.has_unsent_bids()) {

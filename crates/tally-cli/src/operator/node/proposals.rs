@@ -105,6 +105,7 @@ fn list_manifest_terms(manifest: &Manifest) -> Vec<Term> {
         Term::new("steps_per_element", manifest.steps_per_element),
         Term::new("bidder_list", manifest.bidder_list.code()),
         Term::new("lane_count", manifest.lanes.len()),
+        Term::new("max_units", manifest.find_max_units()),
         Term::new("carrier_count", manifest.carriers.len()),
     ]
 }
