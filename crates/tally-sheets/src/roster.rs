@@ -1,7 +1,8 @@
 //! The exchange's list of carriers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
+use rayon::prelude::*;
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
@@ -123,6 +124,7 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
         keys.into_iter().map(move |key| (key, number))
     };
     let revocations: HashMap<_, _> = table.rows().flat_map(list_revocations).collect();
+    let invalid_keys = list_invalid_keys(&table);
     for row in table.rows() {
         if errors.is_full() || errors.record(check_not_subtitle(row)).is_none() {
             continue;
@@ -136,7 +138,7 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
             );
             errors.add(row.create_error(ID, message));
         }
-        let key = errors.record(get_key(row).and_then(|key| keys.insert(row, key)));
+        let key = errors.record(get_key(row, &invalid_keys).and_then(|key| keys.insert(row, key)));
         if let Some(number) = key.and_then(|key| revocations.get(&key)) {
             let message = format!(
                 "public_key is among the revoked_keys of row {number}; ask the carrier for a new key"
@@ -315,10 +317,18 @@ fn check_other_status_columns(table: &Table) -> Result<(), SheetError> {
     })
 }
 
+/// Checks the rows' keys on all cores, since that is half of the work for a large roster.
+fn list_invalid_keys(table: &Table) -> HashSet<PublicKey> {
+    let keys = (table.rows()).filter_map(|row| row.get_text(KEY).ok()?.parse::<PublicKey>().ok());
+    (Vec::from_iter(keys).into_par_iter())
+        .filter(|key| !key.is_valid())
+        .collect()
+}
+
 /// The error does not quote the cell, in case it holds a secret key.
-fn get_key(row: Row) -> Result<PublicKey, SheetError> {
+fn get_key(row: Row, invalid_keys: &HashSet<PublicKey>) -> Result<PublicKey, SheetError> {
     match row.get_text(KEY)?.parse::<PublicKey>() {
-        Ok(key) if key.is_valid() => Ok(key),
+        Ok(key) if !invalid_keys.contains(&key) => Ok(key),
         Ok(_) => Err(row.create_error(
             KEY,
             "public_key is not an Ed25519 key, or is of small order",

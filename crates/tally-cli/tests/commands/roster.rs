@@ -112,3 +112,17 @@ fn export_has_one_column_with_each_carriers_shard() {
         assert_eq!(report["carriers"][index]["shard"], shard.0);
     }
 }
+
+#[test]
+fn key_of_small_order_is_refused_with_its_cell() {
+    let workspace = Workspace::new();
+    let valid = SigningKey::from_seed(&[1; 32]).public_key();
+    let identity_point = format!("01{}", "00".repeat(31));
+    let roster = format!("carrier_id,public_key\nA,{valid}\nB,{identity_point}\n");
+    workspace.write_file("roster.csv", roster);
+    let report = workspace.run_json("exchange roster list", 2).to_string();
+    assert!(
+        report.contains("B3") && report.contains("small order"),
+        "{report}"
+    );
+}
