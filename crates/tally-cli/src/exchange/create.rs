@@ -34,6 +34,8 @@ const PREVIEW_LANE_COUNT: usize = 20;
 const MAX_MANIFEST_SIZE: usize = SignedProposal::MAX_SIZE - (1 + 8 + 1 + 64);
 /// A notice shares an upload or a peer's reply with others, and neither may exceed the size of a proposal.
 const MAX_NOTICE_SIZE: usize = SignedProposal::MAX_SIZE - Notice::MAX_UPLOAD_SIZE;
+/// So many carriers send about 12,000 bids a second before a close, which one log sustains.
+const CARRIERS_PER_SHARD: usize = 100_000;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Propose the next round, and wait until it takes bids
@@ -94,11 +96,16 @@ pub struct Arguments {
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Manifest::DEFAULT_GRACE_MS)]
     grace_ms: u32,
     /// The number of logs among which the carriers are divided, so that a firm can use more cores or
-    /// machines for one round. Use at least as many as the firm with the most machines has.
-    #[arg(long, value_name = "COUNT", default_value = "1", value_parser = parse_shard_count)]
-    shards: NonZeroU8,
+    /// machines for one round [default: one for each 100,000 active carriers or part of that].
+    #[arg(long, value_name = "COUNT", value_parser = parse_shard_count)]
+    shards: Option<NonZeroU8>,
     #[command(flatten)]
     proposal: ProposalArguments,
+}
+
+fn choose_shard_count(carrier_count: usize) -> NonZeroU8 {
+    let count = (carrier_count.div_ceil(CARRIERS_PER_SHARD)).min(Manifest::MAX_SHARDS.into());
+    NonZeroU8::new(count as u8).unwrap_or(NonZeroU8::MIN)
 }
 
 pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
@@ -176,7 +183,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         step_count,
         award_rule: arguments.award_rule,
         bidder_list: arguments.bidder_list,
-        shard_count: arguments.shards,
+        shard_count: (arguments.shards).unwrap_or_else(|| choose_shard_count(carrier_count)),
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::from_iter(carriers),
@@ -416,4 +423,14 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         });
         Ok(report.exit_status())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn default_shard_count_follows_the_roster() {
+        let carrier_counts = [5, 40_000, 100_000, 150_000, 400_000, 500_000];
+        let actual = carrier_counts.map(|count| super::choose_shard_count(count).get());
+        assert_eq!(actual, [1, 1, 1, 2, 4, 5]);
+    }
 }
