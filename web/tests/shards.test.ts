@@ -1,0 +1,114 @@
+// A carrier's page in a large round with two shards, on firms that have two machines each.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  getCard,
+  getRow,
+  importKey,
+  launchBrowser,
+  openPage,
+  reviewPrice,
+  unlockKey,
+  waitForBid,
+  waitForText,
+} from "./browser";
+import { Committee, createRosterRows, waitUntil } from "./committee";
+
+const LANE_COUNT = 1_500;
+
+const committee = new Committee();
+const requestedUrls: URL[] = [];
+let coordinatorOrigins: string[];
+let browser: Browser;
+let page: Page;
+let stopExtending: (() => Promise<void>) | undefined;
+/** The directory of a carrier of shard 1, which runs on the second machines. */
+let directory: string;
+
+/** Returns whether each request whose path matches `pattern` went to a coordinator. */
+function listCoordinatorUses(pattern: RegExp): boolean[] {
+  const urls = requestedUrls.filter(({ pathname }) => pattern.test(pathname));
+  return urls.map(({ origin }) => coordinatorOrigins.includes(origin));
+}
+
+async function enrolInSecondShard(): Promise<string> {
+  for (let index = 0; ; index++) {
+    const id = `page-${index}`;
+    await committee.run(`carrier init ${id} --directory ${id}`);
+    await committee.run(`exchange roster enrol ${id}/enrolment.toml`);
+    const { carriers } = JSON.parse(
+      await committee.run("exchange roster list --shards 2 --json"),
+    ) as { carriers: { id: string; shard: number }[] };
+    if (carriers.find((carrier) => carrier.id === id)?.shard === 1) return id;
+  }
+}
+
+before(async () => {
+  coordinatorOrigins = await committee.startTestnet("--nodes 4 --rtt-ms 0 --processes-per-node 2");
+  committee.writeFile("roster.csv", `carrier_id,public_key\n${createRosterRows(1_700)}`);
+  directory = await enrolInSecondShard();
+  const rows = Array.from({ length: LANE_COUNT }, (_, index) => `L${index},Reno,Boise,1000,10,1`);
+  await committee.openRound(
+    ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
+    "--shards 2 --close +45s --claim-period 45s",
+  );
+  stopExtending = committee.keepRoundOpen();
+  for (const id of ["B", "C", "D", "E"]) await committee.submitPrices(id, "L0,1300");
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
+    page.on("request", (request) => {
+      if (request.url().startsWith("http")) requestedUrls.push(new URL(request.url()));
+    });
+    // The overview is due after a random delay, which must not be 0.
+    await page.addInitScript("Math.random = () => 0.5");
+  });
+  await importKey(page, committee.readFile(`${directory}/secret.key`));
+});
+
+after(async () => {
+  await stopExtending?.();
+  await browser.close();
+  committee.stop();
+});
+
+test("a bid goes to a machine that the page's committee file does not name", async () => {
+  await waitUntil("the page has the placements", () =>
+    listCoordinatorUses(/submissions$/).includes(false),
+  );
+  await reviewPrice(page, "L0", "1100");
+  await waitForBid(page, "L0", "Accepted");
+  assert.deepEqual(new Set(listCoordinatorUses(/^\/v1\/submissions$/)), new Set([false]));
+});
+
+test("after a reload, the page connects to no coordinator", async () => {
+  await page.goto("about:blank");
+  requestedUrls.length = 0;
+  await page.goto(`${committee.pageUrl}#bid`);
+  await unlockKey(page);
+  await waitForBid(page, "L0", "Accepted");
+  await waitUntil("the page has asked for the placements", () =>
+    requestedUrls.some(({ pathname }) => pathname === "/v1/placements"),
+  );
+  assert.deepEqual(new Set(listCoordinatorUses(/^\/v1/)), new Set([false]));
+});
+
+test("the page shows and claims its lane's result without the overview", async () => {
+  let releaseOverview: (() => void) | undefined;
+  const isReleased = new Promise<void>((resolve) => (releaseOverview = resolve));
+  await page.route(/result\/overview/, (route) => isReleased.then(() => route.continue()));
+  await stopExtending?.();
+  await committee.run("round result --wait 5m");
+  await waitForText(page, "has received your claim on 1 lane");
+  await waitForText(getRow(getCard(page, "Your awards"), "L0"), /1,?100\.00/);
+  releaseOverview?.();
+});
+
+test("the award comes from a coordinator", async () => {
+  await committee.run("exchange award --wait 5m");
+  await waitForText(getRow(getCard(page, "Your awards"), "L0"), "Awarded");
+  assert.deepEqual(new Set(listCoordinatorUses(/\/notice$/)), new Set([true]));
+});
