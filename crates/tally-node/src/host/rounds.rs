@@ -91,7 +91,10 @@ impl Host {
             {
                 self.firm.shards.set_round(Some(round.clone()));
             }
-            let config = self.create_config(key)?;
+            let (mut config, plan) = (self.create_config(key)?, self.firm.get_plan());
+            let is_local =
+                |shard: &_| self.firm.get_shard_process(&plan, *shard) == self.firm.process_key;
+            config.limits.max_cached_bytes /= round.list_shards().filter(is_local).count().max(1);
             let create_driver = |stored| {
                 let rng = Box::new(SYSTEM_RNG);
                 ShardReplica::new(config.clone(), round, shard, stored, rng, get_now()).into()

@@ -33,9 +33,10 @@ impl Stall {
     }
 }
 
-/// Returns `delay_reason` without the counts and advice that follow its first clause.
+/// Returns `delay_reason` without the shards, counts and advice that follow its first clause.
 pub(super) fn get_delay_kind(status: &NodeStatus) -> Option<&str> {
-    status.delay_reason.as_deref()?.split([':', ';']).next()
+    let clause = status.delay_reason.as_deref()?.split([':', ';']).next()?;
+    clause.split(" of shard ").next()
 }
 
 pub(super) struct DelayLog {

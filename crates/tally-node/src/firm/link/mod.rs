@@ -29,6 +29,7 @@ use crate::transport::{
 };
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -196,7 +197,7 @@ struct Dialler {
 
 impl Dialler {
     async fn run(self) {
-        let (firm, mut last_error) = (&self.api.firm, String::new());
+        let (firm, mut next_warning) = (&self.api.firm, Instant::now());
         loop {
             let Err(error) = self.serve_connection().await;
             let error = format!("{error:#}");
@@ -206,16 +207,16 @@ impl Dialler {
                     .lock()
                     .remove(&self.endpoint.public_key)
                     .is_some();
-                if was_linked || error != last_error {
+                if was_linked || Instant::now() >= next_warning {
+                    next_warning = Instant::now() + WARNING_INTERVAL;
                     let address = &self.endpoint.address;
                     tracing::warn!(
                         address,
                         error,
-                        "no connection to the coordinator, which must list this machine's key, and have the same committee file and version"
+                        "no connection to the coordinator, which must list this machine's key, have no other connection with it, and have the same committee file and version"
                     );
                 }
             }
-            last_error = error;
             sleep(RETRY_DELAY).await;
         }
     }
