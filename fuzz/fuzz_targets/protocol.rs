@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_fuzz::SAMPLE;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
-    CertifiedRound, Motion, PublishedClaims, PublishedResult, Receipt, Refusal, Signed,
-    SignedProposal, Submission, VerifiedRound,
+    ArrivalCertificate, CertifiedRound, Motion, PublishedClaims, PublishedResult, Receipt, Refusal,
+    Signed, SignedPlacement, SignedProposal, Submission, VerifiedRound,
 };
 use tally_replica::ArchivePlan;
 
@@ -22,6 +22,8 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     _ = decode_canonical::<Signed<Refusal>>(data).map(|refusal| refusal.verify(committee));
     _ = decode_canonical::<PublishedClaims>(data)
         .map(|claims| claims.verify(round, &SAMPLE.result));
+    _ = decode_canonical::<ArrivalCertificate>(data).map(|arrival| arrival.verify(committee));
+    _ = decode_canonical::<SignedPlacement>(data).map(|placement| placement.verify(committee));
     _ = decode_canonical::<ArchivePlan>(data);
     _ = decode_canonical::<tally_client::Dispute>(data).map(|dispute| dispute.verify(committee));
     let carrier = &round.manifest().carriers[0].public_key;

@@ -87,7 +87,7 @@ pub(crate) fn check_bids(
             {
                 builder.select_shard(order.check_item(round, ItemKind::Bid, id, carrier, lane)?);
                 builder.add_bid(lane, &id);
-                builder.add_ciphertext(lane, carrier, ciphertext);
+                builder.add_ciphertext(lane, ciphertext);
                 lanes[lane.0 as usize].push((carrier, id));
             }
             Ok(())

@@ -13,9 +13,7 @@ use rayon::prelude::*;
 use crate::encoding::hash;
 use crate::hash_many::hash_many;
 use crate::multiset_hash::MultisetHash;
-use crate::{
-    CarrierIndex, ClosedSet, Digest, Format, ItemId, LaneIndex, ShardIndex, VerifiedRound,
-};
+use crate::{ClosedSet, Digest, Format, ItemId, LaneIndex, ShardIndex, VerifiedRound};
 
 /// The accepted bids of one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -226,7 +224,7 @@ impl ClosedSetBuilder {
     }
 
     /// Adds the [digest](VerifiedRound::hash_ciphertexts) of an accepted bid on `lane`, in any order.
-    pub fn add_ciphertext(&mut self, lane: LaneIndex, _: CarrierIndex, ciphertext: Digest) {
+    pub fn add_ciphertext(&mut self, lane: LaneIndex, ciphertext: Digest) {
         self.get_lane_mut(lane).ciphertexts.push(ciphertext);
     }
 

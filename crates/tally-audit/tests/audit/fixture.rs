@@ -389,7 +389,7 @@ impl Fixture {
                     &ItemId::new(ItemKind::Bid, ROUND, &key, item.lane, &item.bytes),
                 );
                 let ciphertext = fixture.round.hash_ciphertexts([&item.bytes[..]])[0];
-                builder.add_ciphertext(item.lane, CarrierIndex(carrier.into()), ciphertext);
+                builder.add_ciphertext(item.lane, ciphertext);
                 items.push(item.clone());
                 fixture.encrypted_bids.push((carrier, item, secret));
             }

@@ -22,7 +22,7 @@ pub enum LayoutError {
     StepsPerElement(u8),
     /// A lane on which every carrier bids might not decode in bounded time.
     #[error(
-        "carrier_count is {carrier_count}, but steps_per_element {steps_per_element} can decode \
+        "a lane can have {carrier_count} bids, but steps_per_element {steps_per_element} can decode \
          at most {max_carrier_count} bids per lane; use a smaller steps_per_element"
     )]
     TooManyCarriers {
@@ -97,7 +97,7 @@ impl BidLayout {
         self.steps_per_element
     }
 
-    /// The roster size, which bounds the number of bids on a lane.
+    /// The most bids in one total: the roster's size, times the largest number of units on a lane.
     pub fn carrier_count(&self) -> u32 {
         self.carrier_count
     }

@@ -13,7 +13,10 @@ use tally_protocol::*;
 
 use crate::fixture::*;
 
-const ARCHIVE: &[u8] = include_bytes!("../../../../docs/spec/vectors/archive/completed.archive");
+const ARCHIVES: [&[u8]; 2] = [
+    include_bytes!("../../../../docs/spec/vectors/archive/completed.archive"),
+    include_bytes!("../../../../docs/spec/vectors/archive/sharded-public.archive"),
+];
 
 /// Decodes and encodes again.
 type Recoder = fn(&[u8]) -> Option<Vec<u8>>;
@@ -28,7 +31,26 @@ static SAMPLES: LazyLock<Vec<(Vec<u8>, Recoder)>> = LazyLock::new(|| {
     let round = create_round(4);
     let submission = create_submission(round.committee());
     let scope = RefusalScope::Items(ItemKind::Bid, vec![(ItemId([1; 32]), Reason::Late)]);
+    let arrival = ArrivalCertificate {
+        arrival: Arrival {
+            batch: Digest([1; 32]),
+            submission: submission.id(),
+        },
+        index: 1,
+        path: vec![Digest([2; 32])],
+        statement: ArrivalRoot {
+            round: ROUND,
+            kind: ItemKind::Bid,
+            origin: NodeId(2),
+            readmission_period_ms: 20_000,
+            leaf_count: 2,
+            root: Digest([3; 32]),
+        },
+        signatures: vec![(NodeId(1), *submission.signature())],
+    };
     let mut samples = vec![
+        create_sample(&arrival),
+        create_sample(&UnitSteps::new([3, 3, 9])),
         create_sample(&create_receipts(round.committee())[3]),
         create_sample(&Refusal {
             round: ROUND,
@@ -55,11 +77,13 @@ static SAMPLES: LazyLock<Vec<(Vec<u8>, Recoder)>> = LazyLock::new(|| {
             )))
         }),
     ];
-    let mut frames = FrameReader::new(ARCHIVE).expect("the archive has its magic");
-    while let Some(frame) = frames.read_frame().expect("the archive is whole") {
-        samples.push(create_sample(
-            &decode::<Entry>(&frame).expect("the entry is valid"),
-        ));
+    for archive in ARCHIVES {
+        let mut frames = FrameReader::new(archive).expect("the archive has its magic");
+        while let Some(frame) = frames.read_frame().expect("the archive is whole") {
+            samples.push(create_sample(
+                &decode::<Entry>(&frame).expect("the entry is valid"),
+            ));
+        }
     }
     samples
 });

@@ -127,7 +127,7 @@ pub fn create_set(round: &VerifiedRound, bid_counts: &[u32]) -> ClosedSet {
             let bytes = [(16 * lane + index) as u8; 32];
             let ciphertext = round.hash_ciphertexts([&bytes[..]])[0];
             builder.add_bid(LaneIndex(lane), &ItemId(bytes));
-            builder.add_ciphertext(LaneIndex(lane), CarrierIndex(index), ciphertext);
+            builder.add_ciphertext(LaneIndex(lane), ciphertext);
         }
     }
     builder.build(round)

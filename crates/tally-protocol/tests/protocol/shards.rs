@@ -99,7 +99,7 @@ fn collect_bids(bids: &[(u8, u32, u8)]) -> ClosedSetBuilder {
     for &(shard, lane, byte) in bids {
         builder.select_shard(ShardIndex(shard));
         builder.add_bid(LaneIndex(lane), &ItemId([byte; 32]));
-        builder.add_ciphertext(LaneIndex(lane), CarrierIndex(0), Digest([byte; 32]));
+        builder.add_ciphertext(LaneIndex(lane), Digest([byte; 32]));
     }
     builder
 }

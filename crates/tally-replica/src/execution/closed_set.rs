@@ -113,7 +113,7 @@ mod tests {
             if outcome.refusal.is_none() && ciphertexts.len() < BID_COUNT {
                 ciphertexts.push(create_digest(number));
                 expected.add_bid(lane, &outcome.id);
-                expected.add_ciphertext(lane, outcome.carrier, create_digest(number));
+                expected.add_ciphertext(lane, create_digest(number));
             }
         }
         let mut digests = CiphertextDigests::default();

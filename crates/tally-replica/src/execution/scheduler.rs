@@ -20,6 +20,8 @@ use crate::{Batch, BatchId};
 pub(super) const JOB_SIZE: usize = 256;
 /// The same in a long backlog. It saves 6% a bid, and makes other jobs wait four times as long.
 const LARGE_JOB_SIZE: usize = 4 * JOB_SIZE;
+/// Above the size of a bid with its hints in any default layout. An item with many units fills more of a job.
+const MAX_BID_SIZE: usize = 6 << 10;
 /// A backlog is long if it has this many items for each worker.
 const LONG_BACKLOG_ITEM_COUNT: usize = 4 * LARGE_JOB_SIZE;
 /// For this long after bids have waited for screening, no job is large or queued behind another.
@@ -243,9 +245,8 @@ impl Scheduler {
             && let Some((_, queued)) = self.peek()
             && queued.input.id.kind == kind
         {
-            item_count += guess
-                .filter(|_| queued.is_unread)
-                .unwrap_or(queued.item_count);
+            let count = (guess.filter(|_| queued.is_unread)).unwrap_or(queued.item_count);
+            item_count += count.max(queued.input.get_cached_size() / MAX_BID_SIZE);
             let id = queued.input.id;
             inputs.extend(self.dequeue(&id).map(|queued| queued.input));
         }
@@ -313,8 +314,13 @@ impl Scheduler {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use tally_protocol::{Item, LaneIndex, Submission};
+
     use super::*;
     use crate::harness::{Harness, create_digest};
+    use crate::harness::{ROUND, derive_key};
     use crate::{Limits, StoredState};
 
     fn create_id(kind: ItemKind, number: u32) -> BatchId {
@@ -398,6 +404,32 @@ mod tests {
             Some(LARGE_JOB_SIZE)
         );
         assert_eq!(choose_size(later, false, 2 * worker_count), None);
+    }
+
+    #[test]
+    fn items_with_many_units_fill_a_job_sooner() {
+        let harness = Harness::new(Limits::default(), StoredState::default());
+        let count_job_batches = |unit_count: usize| {
+            let (mut scheduler, kind) = (Scheduler::default(), ItemKind::Bid);
+            let (lane, bytes) = (LaneIndex(0), vec![0; 3_400 * unit_count].into());
+            let items = vec![Item { lane, bytes }; 8];
+            let submission =
+                Submission::sign(&harness.committee, &derive_key(100), kind, ROUND, &items);
+            let batch = Arc::new(Batch::from_submissions(kind, vec![submission.unwrap()]));
+            for digest in (0..40).map(create_digest) {
+                let id = BatchId {
+                    kind: Some(kind),
+                    digest,
+                };
+                let input = Input {
+                    batch: Some(batch.clone()),
+                    ..Input::from_disk(id)
+                };
+                scheduler.add_batch(&harness.replica.context, input);
+            }
+            scheduler.take_job_inputs(Some(kind), JOB_SIZE).len()
+        };
+        assert_eq!([1, 16].map(count_job_batches), [32, 4]);
     }
 
     #[test]

@@ -426,7 +426,8 @@ impl Ingress {
                 self.uncounted.add_declined(&submission.header().item_ids);
                 return Err(create_unconfirmed_error());
             }
-            let lane_count = round.manifest().lanes.len() as u32;
+            // An item is charged by its size, so a lane counts once for each of its units.
+            let lane_count = round.max_bid_count();
             let refused_count = execution.outcomes.get_refused_count(carrier);
             self.admission.release_decided(carrier, |kind, id| {
                 ledger.is_closed(kind)

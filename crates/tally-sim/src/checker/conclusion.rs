@@ -50,7 +50,7 @@ impl RoundRecord {
                 round.get_carrier_shard(&get_carrier_key(facts.carrier_index).public_key()),
             );
             builder.add_bid(*lane, id);
-            builder.add_ciphertext(*lane, CarrierIndex(facts.carrier_index), ciphertext);
+            builder.add_ciphertext(*lane, ciphertext);
         }
         (builder.build(round)).with_withdrawn_lanes(round, self.model.withdrawn_lanes.clone())
     }
