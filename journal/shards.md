@@ -111,7 +111,8 @@ the three parts of the close, and the ballot with the directives. The last was c
 | 2 | 2.87, 2.87, 2.88 s | 2.95, 2.95, 2.96 s |
 | 4 | 2.86, 2.88, 2.86 s | 2.95, 2.96, 2.95 s |
 
-That is two more blocks in a row: the control log's seals, and the directive in each shard's log, after which replicas sign.
+That is two more blocks in a row: the control log's seals, and the directive in each shard's log, after which replicas sign. They could sign at their own seal, with the deadline in the statement, which would save the second block, about 0.28 s.
+That is not built. A certificate would then exist for a set that an extension reopens, so privacy would depend on one more comparison, and in a large round the drafts of the shares run during that block anyway.
 
 **Opening a round with 400,000 carriers** (`measure_opening`, on a loaded machine, four runs before and three after):
 
@@ -125,7 +126,8 @@ That is two more blocks in a row: the control log's seals, and the directive in 
 The guess was that hashing 19 MB twice was the stall. It is not: the cost was the roster's Merkle tree, which the ledger now awaits from a job. The relay's step takes 24 to 31 ms in most runs. It allocates the encoding, so the slow runs
 are probably page faults.
 
-A relay also sent the manifest 39 times to 20 peers, since its acknowledgement overtook the pushes and each peer asked for a copy. It now acknowledges after a peer has. A tree of relays would divide the remaining 20 copies, but
+A relay also sent the manifest 39 times to 20 peers, since its acknowledgement overtook the pushes and each peer asked for a copy. It now acknowledges after a peer has. With 7 processes on links of 300 Mbit/s, where one copy for each peer is 116 MB, all nodes together sent
+327 and 327 MB before, and 136 and 155 MB after. `exchange create` took 18 to 25 s either way, on three cores of a loaded machine, since checking 400,000 keys takes about 2 s of processor time at each node, and twice that in the command. A tree of relays would divide the remaining 20 copies, but
 the first peer to acknowledge would draw all other peers' requests, so that needs a manifest in pieces.
 
 **A first simulator of shards,** which stopped at the closed set and which the main one has replaced, passed seeds 0 to 1,599. A first run of 1,500 of them ended without any output, on a machine with a load of 200, and the cause is not known. To see whether its checks can fail, a model broke one rule at a time and ran seeds 0 to 59:

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::{
-    Decision, ItemKind, NodeId, NodeSet, Record, RecordBody, ShardIndex, Signed, VerifiedRound,
+    Decision, ItemKind, NodeId, NodeSet, Record, RecordBody, ShardIndex, Signed, Timestamp,
+    VerifiedRound,
 };
 
 use super::summaries::{HashedPart, SummaryExchange};
@@ -207,6 +208,26 @@ impl ShardTracker {
                 .is_some_and(|close| (close.deadline, close.outage) == (deadline, Outage::RuledOut))
     }
 
+    /// Returns until when `shard` may admit items. A shard that is down makes up for that in its claim
+    /// period, and a certified status must not say before then that the period is over.
+    fn get_admission_end(
+        &self,
+        context: &Context,
+        shard: ShardIndex,
+        deadline: Deadline,
+    ) -> Timestamp {
+        let close = (self.reports.get(&shard)).and_then(|(report, _)| report.close);
+        match close.filter(|close| close.deadline == deadline && self.is_running(context, shard)) {
+            Some(close) => close.admission_end,
+            None if deadline.kind == ItemKind::Claim
+                && !self.is_sealed(context, shard, deadline) =>
+            {
+                context.get_time() + REPORT_TIMEOUT
+            }
+            None => deadline.time,
+        }
+    }
+
     fn iterate_closes(&self) -> impl Iterator<Item = CloseReport> {
         self.reports.values().filter_map(|(report, _)| report.close)
     }
@@ -238,8 +259,8 @@ impl ShardTracker {
         let uptime_ms = (self.get_uptime_report()).map_or(0, |report| report.quorum_uptime_ms);
         Some(CloseReport {
             deadline,
-            admission_end: (self.iterate_closes())
-                .filter_map(|close| (close.deadline == deadline).then_some(close.admission_end))
+            admission_end: (shards.clone())
+                .map(|shard| self.get_admission_end(context, shard, deadline))
                 .fold(deadline.time, Ord::max),
             outage: match ledger.ballot.outage {
                 Outage::Undecided

@@ -15,8 +15,8 @@ use rand_core::CryptoRng;
 use tally_protocol::api::NodeStatus;
 use tally_protocol::api::participation::Participation;
 use tally_protocol::{
-    CarrierIndex, Directive, ItemKind, NodeId, PublishedResult, RecordBody, RecordQuery, RoundId,
-    ShardIndex, Timestamp, VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Directive, ItemKind, NodeId, PublishedResult,
+    RecordBody, RecordQuery, RoundId, ShardIndex, Timestamp, VerifiedRound,
 };
 
 use self::certifier::SummaryCertifier;
@@ -59,6 +59,8 @@ pub struct ShardReplica {
     /// The coordinator's latest status in this round.
     firm_status: Option<Arc<NodeStatus>>,
     documents: Documents,
+    /// The end of this shard's previous round, for a peer that is still in it.
+    previous_end: Option<Certificate<Checkpoint>>,
     /// Indexed by [`ItemKind`].
     certifiers: [SummaryCertifier; 2],
     report: ShardReport,
@@ -89,7 +91,7 @@ impl ShardReplica {
         let mut context = Context::new(config, round.id(), rng, now);
         context.round_committee = round_committee;
         // This round's key must sign no refusal for an earlier round.
-        stored.checkpoints.clear();
+        let previous_end = std::mem::take(&mut stored.checkpoints).pop();
         if (stored.archive_plan.as_ref()).is_none_or(|plan| plan.round.is_none()) {
             let plan = ArchivePlan::create_for_shard(&round, index);
             context.write(Write::ArchivePlan(Arc::new(plan).into()));
@@ -124,6 +126,7 @@ impl ShardReplica {
             opened_at: Timestamp::default(),
             firm_status: None,
             documents: Documents::new(result),
+            previous_end,
             certifiers: Default::default(),
             next_refresh: Duration::ZERO,
             has_sent_checkpoint: false,
@@ -210,6 +213,12 @@ impl ShardReplica {
             Some(Event::Message(peer, Envelope { round, message })) => match message {
                 Message::Checkpoint(checkpoint) => {
                     self.documents.add_checkpoint(context, &checkpoint)
+                }
+                Message::Heartbeat(_)
+                    if let Some(end) = &self.previous_end
+                        && round <= end.statement.round =>
+                {
+                    context.send(peer, Message::Checkpoint(end.clone()))
                 }
                 _ if round != context.round => {}
                 message => {

@@ -2,7 +2,7 @@ use std::ops::RangeInclusive;
 
 use rand_core::SeedableRng;
 use tally_protocol::api::Phase;
-use tally_protocol::{Certificate, Checkpoint, RoundStatus, StatusCertificate};
+use tally_protocol::{RoundStatus, StatusCertificate};
 
 use super::fixture::*;
 use super::*;

@@ -1,7 +1,5 @@
 use std::ops::RangeInclusive;
 
-use tally_protocol::Timestamp;
-
 use super::*;
 use crate::harness::{Harness, ROUND};
 use crate::job_output::{Output, ShardTrackerOutput};
@@ -290,4 +288,32 @@ fn request_is_answered_once_the_summary_is_certified_and_a_part_once_per_timeout
             "after {delay_ms} ms"
         );
     }
+}
+
+#[test]
+fn claims_stay_open_while_a_shard_that_has_not_sealed_them_is_silent() {
+    let mut fixture = Fixture::new();
+    let (kind, time) = (ItemKind::Claim, fixture.deadline.time);
+    let deadline = Deadline { kind, time };
+    fixture.ledger.stage = Stage::Open(deadline);
+    let report = ShardReport {
+        close: Some(CloseReport {
+            deadline,
+            admission_end: time,
+            outage: Outage::RuledOut,
+            is_sealed: false,
+            quorum_uptime: Duration::ZERO,
+        }),
+        ..ShardReport::default()
+    };
+    let is_open = |fixture: &mut Fixture| {
+        fixture.receive_report(0, report.clone());
+        fixture.update_close().admission_end > fixture.node.replica.context.get_time()
+    };
+    fixture.receive_report(1, report.clone());
+    assert!(!is_open(&mut fixture));
+    fixture.advance_time(1_000);
+    assert!(is_open(&mut fixture));
+    fixture.relay_decision(2..=8, 1, Decision::Sealed(kind, time));
+    assert!(!is_open(&mut fixture));
 }
