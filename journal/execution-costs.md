@@ -55,7 +55,7 @@ busy replica can outlast a job. That was not measured.
 
 ## The replica's thread
 
-`measure_replica_steps` in `execution/benchmark.rs` executes 8,000,000 bids and as many declarations, of 400,000 carriers on 30,000 lanes, in blocks of 16,000
+`measure_replica_steps` in `execution/benchmark/` executes 8,000,000 bids and as many declarations, of 400,000 carriers on 30,000 lanes, in blocks of 16,000
 and without proofs. One run of each build, in ms:
 
 | Step | Before | Trees, list, index and locks | And the closed set in a job | Change |

@@ -117,3 +117,23 @@ Thursday's 1.47 s after the set closes are 0.97 s until the check passes, 0.34 s
 - **The search** could start on unchecked plaintexts, which saves one exchange, or about 0.1 s. Nodes with different plaintexts would then take each other's solutions for false ones.
 - **After the result,** every node still fetches 122 MB and spends about 8 s of its workers on the archive's shares, while declarations arrive.
 - **TCP's slow start** is not measured: the machines' tunnel has large packets. The bulk connections are idle in the grace period, and then carry 0.5 MB each.
+
+## Two later findings
+
+**A combiner could still call easy elements hard.** The rule above needs 950 unexplained bids for each such element, and bids that say no at every step are in no element.
+A throwaway test marked as many as the rule allows, and ran the search on one thread with three seeds:
+
+| Histograms | Hard elements | CPU time of the search, s |
+|---|---|---|
+| Thursday, honest | 18 | 1.0, 1.9, 1.6 |
+| Thursday, with the largest easy elements marked | 52 | 1.2, 2.9, 3.3 |
+| Tenfold, honest; marked | 22; 41 | 0.9, 0.4, 0.7; 1.2, 1.0, 0.7 |
+| Thursday with nine bids in ten saying no, honest; marked | 0; 239 | 0; **124**, with one seed |
+
+The last is about 9 s on 21 machines with 2 vCPUs, and padded units make such rounds ordinary. Walks miss a share of their targets on each level, and the lane's
+unexplained bids let them climb to the largest. A node now decodes the unsolved elements itself once each of its workers has finished two jobs of walks. An honest Thursday
+needs under one job a worker, so it pays nothing. Doing so for every report would have put that work on every node's path to the result.
+
+**The API kept serving the check after the share sets had arrived,** until the round ended. With four real nodes, one down and one paused from its result for 25 s, the archive had
+15,144,992 bytes during the pause and 15 s after it. A cached archive of a check is now compared with the replica's state at each request, and the second download had 27,378,022 bytes.
+That run needs a pause within 0.3 s of the result, so no test repeats it.

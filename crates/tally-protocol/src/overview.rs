@@ -1,6 +1,7 @@
 //! The parts of a result that a client can download and verify separately (protocol.md 9.5).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 
 use crate::encoding::hash;
 use crate::merkle::{MerkleTree, compute_root};
@@ -56,9 +57,9 @@ fn get_leaf(lane: &LaneResult) -> Digest {
     hash("tally v2 lane result", lane)
 }
 
-/// Builds the tree whose paths make [`LaneCurve`]s.
+/// Builds the tree whose paths make [`LaneCurve`]s, on the current Rayon pool.
 pub fn build_curve_tree(lanes: &[LaneResult]) -> MerkleTree {
-    MerkleTree::new(lanes.iter().map(get_leaf).collect())
+    MerkleTree::new(lanes.par_iter().map(get_leaf).collect())
 }
 
 /// Every lane's summary, and a commitment to the curves.

@@ -28,6 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::prelude::*;
 use tally_crypto::bid::{DecodeError, Decoder, LanePlaintext};
 use tally_crypto::threshold::{KeyShare, PublicKeySet, get_share_set_size};
 use tally_protocol::{
@@ -533,12 +534,7 @@ impl Decryption {
         if let (Some(seed), Some(lanes)) = (self.seed, self.search.poll_lanes(context)) {
             let (round, set, events) = (round.clone(), set.clone(), events.clone());
             context.run_job("clear_lanes", move |_, _| {
-                let histograms: Result<Vec<_>, _> =
-                    lanes.iter().map(LanePlaintext::get_histogram).collect();
-                DecryptionOutput::Cleared(histograms.map(|histograms| {
-                    let lanes = set.clear_lanes(round.manifest(), histograms);
-                    (set.summarize(round.id(), &lanes, seed, &events), lanes)
-                }))
+                DecryptionOutput::Cleared(clear_lanes(&round, &set, &lanes, seed, &events))
             });
         }
     }
@@ -558,6 +554,19 @@ impl Decryption {
             seed,
         ))
     }
+}
+
+/// Returns the result of `set`, whose decrypted lanes are `plaintexts`, on the current Rayon pool.
+pub(crate) fn clear_lanes(
+    round: &VerifiedRound,
+    set: &ClosedSet,
+    plaintexts: &[LanePlaintext],
+    seed: Digest,
+    events: &RoundEvents,
+) -> Result<(ResultSummary, Vec<LaneResult>), DecodeError> {
+    let histograms = plaintexts.par_iter().map(LanePlaintext::get_histogram);
+    let lanes = set.clear_lanes(round.manifest(), histograms.collect::<Result<Vec<_>, _>>()?);
+    Ok((set.summarize(round.id(), &lanes, seed, events), lanes))
 }
 
 /// Returns whether combiners and a plaintext check decrypt `set`.

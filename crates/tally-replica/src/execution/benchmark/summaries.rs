@@ -1,14 +1,16 @@
 //! Measures the summaries of the same round in three shards, with 256 steps. One shard's stand for all.
 
-use tally_crypto::bid::BidLayout;
+use tally_crypto::Backend;
+use tally_crypto::bid::{BidLayout, CollisionSearch, Decoder};
 use tally_crypto::threshold::{
     Dealing, DkgParameters, EncodedTotal, KeyShare, PublicKeySet, TransportSecret, WeightedTotals,
     create_dealing, create_decryption_shares, open_dealings,
 };
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{ShardIndex, sum_bid_ids};
+use tally_protocol::{ClosedSet, RoundEvents, ShardIndex, sum_bid_ids};
 
 use super::*;
+use crate::decryption::clear_lanes;
 use crate::summary::{
     ClaimPart, ShardSource, ShardSummaries, merge_declarations, summarize_bids, summarize_claims,
 };
@@ -97,6 +99,38 @@ fn measure_bid_summaries() {
             |totals: &Vec<_>| WeightedTotals::new(&keys, &[0; 32], totals, &[0; 32]).unwrap();
         Vec::from_iter(chunks.iter().map(weigh))
     });
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn measure_clearing() {
+    let rng = &mut ChaCha8Rng::seed_from_u64(0);
+    let node = Harness::new(Limits::default(), StoredState::default());
+    let (round, ..) = create_sharded_round(&node, rng);
+    let elements = Backend::detect().create_identities(round.layout().element_count());
+    let decoder = Decoder::new(round.layout());
+    let lanes = Vec::from_iter((0..LANE_COUNT).map(|_| decoder.decode_lane(&elements, 5).unwrap()));
+    let bids = LaneSet {
+        bid_count: 5,
+        digest: create_digest(0),
+    };
+    let set = ClosedSet::new(&round, vec![bids; lanes.len()], BTreeSet::new());
+    let start_search = || {
+        CollisionSearch::new(&decoder, lanes.clone())
+            .lanes()
+            .to_vec()
+    };
+    time_step("start and end of the search, on the replica", start_search);
+    let clear = || {
+        clear_lanes(
+            &round,
+            &set,
+            &lanes,
+            create_digest(0),
+            &RoundEvents::default(),
+        )
+    };
+    time_step("clearing", clear).unwrap();
 }
 
 /// Every bid is declared.
