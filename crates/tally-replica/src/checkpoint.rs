@@ -25,6 +25,10 @@ use crate::{ArchivePlan, BatchId, Write};
 /// this node's receipts.
 pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long a certified round stays open for the job that completes this replica's plan. In a large round
+/// that job takes many seconds, and a backfill would take far longer.
+pub(crate) const PLANNING_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A job's result: the conclusion and the encoded plan of the whole archive, or an unreadable batch.
 pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, EncodedPlan), BatchId>);
 
@@ -43,12 +47,15 @@ pub(crate) struct Checkpointer {
     /// The statement to sign when the write of the whole plan is synced.
     unsigned: Option<(Checkpoint, WriteTicket)>,
     is_planned: bool,
+    /// Whether the job for the whole plan runs.
+    is_planning: bool,
     pub endorsements: Endorsements<Checkpoint>,
     /// That of the whole plan, if an earlier run stored it.
     stored_conclusion: Option<Conclusion>,
     /// A peer's proof that this round, or a later one, is over.
     pub received_end: Option<Certificate<Checkpoint>>,
-    end_time: Option<Duration>,
+    /// When this node first had the certificate.
+    certificate_time: Option<Duration>,
 }
 
 impl Checkpointer {
@@ -150,6 +157,7 @@ impl Checkpointer {
             }
             (Stage::ClaimsClosed, Some(plan)) if let Some(round) = &ledger.round => {
                 self.is_planned = start_final_plan(context, round, shard, plan);
+                self.is_planning = self.is_planned;
             }
             _ => {}
         }
@@ -182,7 +190,7 @@ impl Checkpointer {
         context: &mut Context,
         output: Result<(Box<Conclusion>, EncodedPlan), BatchId>,
     ) -> Result<(), BatchId> {
-        self.is_planned = false;
+        (self.is_planned, self.is_planning) = (false, false);
         output.map(|(conclusion, plan)| self.store_plan(context, *conclusion, plan))
     }
 
@@ -196,9 +204,13 @@ impl Checkpointer {
     ) -> Option<Certificate<Checkpoint>> {
         let certificate = (self.received_end.as_ref()).or(self.endorsements.certificate())?;
         let signers = self.endorsements.signers();
-        let end_time = *self
-            .end_time
-            .get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
+        let start = *self.certificate_time.get_or_insert(context.now.monotonic);
+        if self.is_planning
+            && certificate.statement.round == context.round
+            && !context.poll_deadline(Timer::Linger, start + PLANNING_TIMEOUT)
+        {
+            return None;
+        }
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
         let has_receipts = shard.has_every_receipt()
@@ -211,7 +223,8 @@ impl Checkpointer {
             }
             None => is_everyone_done && has_receipts,
         };
-        (is_done || context.poll_deadline(Timer::Linger, end_time)).then(|| certificate.clone())
+        (is_done || context.poll_deadline(Timer::Linger, start + LINGER_TIMEOUT))
+            .then(|| certificate.clone())
     }
 }
 

@@ -13,7 +13,7 @@ use tally_protocol::{
 use super::bids::summarize_bids;
 use super::claims::summarize_claims;
 use super::{Summary, SummaryStatement};
-use crate::checkpoint::LINGER_TIMEOUT;
+use crate::checkpoint::{LINGER_TIMEOUT, PLANNING_TIMEOUT};
 use crate::context::{Context, WriteTicket};
 use crate::execution::{Execution, HashedPrefix, TotalError};
 use crate::timer::Timer;
@@ -43,7 +43,8 @@ pub(crate) struct Summarizer {
     /// The latest plan, from the result on.
     pub plan: Option<Arc<ArchivePlan>>,
     plan_ticket: WriteTicket,
-    end_time: Option<Duration>,
+    /// When this replica first had the checkpoint.
+    checkpoint_time: Option<Duration>,
 }
 
 impl Summarizer {
@@ -240,8 +241,12 @@ impl Summarizer {
             }
             return true;
         }
-        let end_time = *(self.end_time).get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
+        let start = *self.checkpoint_time.get_or_insert(context.now.monotonic);
+        let timeout = match self.is_running {
+            true => PLANNING_TIMEOUT,
+            false => LINGER_TIMEOUT,
+        };
         let is_certified = (self.get_shard_plan()).is_some_and(|plan| plan.certificate.is_some());
-        is_done && is_certified || context.poll_deadline(Timer::Linger, end_time)
+        is_done && is_certified || context.poll_deadline(Timer::Linger, start + timeout)
     }
 }

@@ -362,6 +362,21 @@ fn no_status_has_the_count_of_one_shard() {
     });
 }
 
+/// Concluding a large round takes many seconds. A machine that dropped that work would have to backfill.
+#[test]
+fn slow_machine_finishes_its_plan_after_the_checkpoint() {
+    run_cases([COORDINATOR, FIRST_SHARD].into_iter(), |machine| {
+        let scenario = create_scenario(5, 7, 5, 2).with_machine_fault(
+            machine,
+            Milestone::ClaimDeadline.offset_by(1_500),
+            end_at(Checkpoint),
+            Fault::SlowWorkers(select_nodes([7]), 8_000),
+        );
+        let report = run_to_result(&scenario);
+        assert_eq!(report.skipped_round_count, 0, "machine {machine}");
+    });
+}
+
 /// Six of 21 firms are malicious. Three honest firms lack the first shard, and so fetch its summaries.
 #[test]
 fn malicious_machines_change_no_total() {
