@@ -27,6 +27,7 @@ mod scenarios;
 mod selection;
 mod sending;
 mod service;
+mod shard_faults;
 #[cfg(unix)]
 mod shards;
 mod sheets;

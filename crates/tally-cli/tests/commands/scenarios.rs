@@ -14,23 +14,25 @@ fn get_counts(report: &Value, name: &str) -> [u64; 2] {
     ["case_count", "violation_count"].map(|field| check[field].as_u64().expect(field))
 }
 
+fn assert_disks_were_checked(outcome: &Value) {
+    for name in [
+        "receipted_bid_is_on_signer_disks",
+        "votes_do_not_conflict",
+        "shares_are_for_the_closed_set",
+        "secrets_are_erased",
+    ] {
+        let [case_count, _] = get_counts(&outcome["report"], name);
+        assert!(case_count > 0, "{name} has no case in {}", outcome["name"]);
+    }
+}
+
 #[test]
 fn promises_hold_under_faults_and_a_lost_segment_is_noticed() {
     let workspace = Workspace::new();
     let outcomes = workspace.run_json("testnet scenarios small --jobs 3 --keep --output runs", 0);
     let outcomes = outcomes.as_array().expect("a list of outcomes");
     assert_eq!(outcomes.len(), 4);
-    for outcome in outcomes {
-        for name in [
-            "receipted_bid_is_on_signer_disks",
-            "votes_do_not_conflict",
-            "shares_are_for_the_closed_set",
-            "secrets_are_erased",
-        ] {
-            let [case_count, _] = get_counts(&outcome["report"], name);
-            assert!(case_count > 0, "{name} has no case in {}", outcome["name"]);
-        }
-    }
+    outcomes.iter().for_each(assert_disks_were_checked);
     let held = (outcomes.iter()).find(|outcome| outcome["name"] == "small-outage-hold");
     let report = &held.expect("the scenario has run")["report"];
     assert_eq!(get_counts(report, "outage_holds_the_result"), [1, 0]);
@@ -58,6 +60,18 @@ fn promises_hold_under_faults_and_a_lost_segment_is_noticed() {
         0
     );
     assert_eq!(get_counts(&report, "result_holder_has_every_bid"), [4, 2]);
+}
+
+#[test]
+fn promises_hold_under_faults_of_single_shards() {
+    let workspace = Workspace::new();
+    let outcomes = workspace.run_json("testnet scenarios shards-small --jobs 2 --output runs", 0);
+    let outcomes = outcomes.as_array().expect("a list of outcomes");
+    assert_eq!(outcomes.len(), 5);
+    outcomes.iter().for_each(assert_disks_were_checked);
+    let held = (outcomes.iter()).find(|outcome| outcome["name"] == "shards-small-outage-hold");
+    let report = &held.expect("the scenario has run")["report"];
+    assert_eq!(get_counts(report, "outage_holds_the_result"), [1, 0]);
 }
 
 #[test]
