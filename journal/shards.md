@@ -144,7 +144,7 @@ the first peer to acknowledge would draw all other peers' requests, so that need
 
 ## Open questions
 
-- A compromised shard machine can make its own coordinator seal early, so for the close it makes that coordinator faulty.
+- A compromised shard machine can make its own coordinator seal early, so malicious machines count per firm, and not per log. A certificate of the shard's seals would remove that.
 - A shard that has sealed its claims does not reopen when another shard's outage later moves the certified deadline. Its carriers have had the whole period.
 - A result of nearly 50,000 lanes with 256 steps exceeds a message, so a replica gets it only from its own coordinator.
 - Every log sends its own heartbeats: 5 times as many with 4 shards.
