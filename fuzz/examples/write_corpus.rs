@@ -24,6 +24,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         refusal: None,
         storage: None,
         delay: None,
+        arrivals: Vec::new(),
     };
     let wrap = |batch| {
         Envelope {
