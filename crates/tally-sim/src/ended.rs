@@ -58,7 +58,14 @@ impl Simulation<'_> {
             return self.read_answers(id, Some(&key), request);
         }
         let files = self.hosts[id].disk.get_files(round_id);
-        let key = Some(&key).filter(|_| files.is_some_and(|files| files.has_shard_key));
+        // A coordinator repeats the keys of the rounds that it has ended.
+        let checkpoints = &self.hosts[HostId::coordinator(id.node)].disk.checkpoints;
+        let has_key = files.is_some_and(|files| files.has_shard_key)
+            || self.is_seam_connected(id)
+                && checkpoints
+                    .last()
+                    .is_some_and(|last| last.statement.round >= round_id);
+        let key = Some(&key).filter(|_| has_key);
         let committee = self.checker.get_committee(round_id, id.log);
         match self.find_slot_checkpoint(id)?.statement.round >= round_id {
             false => None,

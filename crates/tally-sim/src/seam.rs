@@ -87,7 +87,7 @@ impl Simulation<'_> {
         self.scenario.get_machine_index(id.log) != 0
     }
 
-    fn is_seam_connected(&self, id: HostId) -> bool {
+    pub(crate) fn is_seam_connected(&self, id: HostId) -> bool {
         let is_cut = |fault: &Fault| matches!(fault, Fault::InternalPartition(nodes) if nodes.contains(id.node));
         [id, HostId::coordinator(id.node)].into_iter().all(|end| {
             self.hosts[end].is_running && !(self.is_remote(id) && self.has_fault(end.log, is_cut))

@@ -311,8 +311,9 @@ impl Checker<'_> {
         match body {
             RecordBody::Dealing(_) => self.set_milestone(round_index, Milestone::Dealing, now),
             RecordBody::Confirm(_) => self.set_milestone(round_index, Milestone::Confirmation, now),
-            // The milestones follow the control log.
-            RecordBody::DatedSeal { .. } if id.log != LogId::Control => {}
+            // The milestones follow the control log. Compromised shards can make their coordinator seal early.
+            RecordBody::DatedSeal { .. }
+                if id.log != LogId::Control || self.is_malicious(id.node) => {}
             RecordBody::DatedSeal {
                 kind: ItemKind::Bid,
                 ..

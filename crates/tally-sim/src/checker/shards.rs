@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_protocol::api::NodeStatus;
 use tally_protocol::{ItemKind, NodeSet, VerifiedRound};
-use tally_replica::SummaryStatement;
+use tally_replica::{Summary, SummaryStatement};
 
 use super::{Checker, ObservedNode, require};
 use crate::host::Host;
@@ -54,10 +54,16 @@ impl Checker<'_> {
         let is_first = summaries
             .get_mut(&kind)
             .is_some_and(|(_, signers)| signers.insert(id.node));
-        let read_result = || host.disk.current_files().read_archive_plan()?.result;
+        let read_digest = || {
+            let shard = host.disk.current_files().read_archive_plan()?.shard?;
+            Some(Summary::compute_digest(kind, &shard.part_digests))
+        };
         require!(
             Promise::P4,
-            !is_first || kind == ItemKind::Bid || is_cancelled || read_result().is_some(),
+            !is_first
+                || kind == ItemKind::Bid
+                || is_cancelled
+                || read_digest() == Some(statement.digest),
             "node {id} signs the summary of the claims before it has synced its archive"
         );
         Ok(())

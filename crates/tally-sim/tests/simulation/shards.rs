@@ -213,6 +213,20 @@ fn round_can_be_cancelled_while_one_shard_is_split() {
     );
 }
 
+/// No replica of the first shard has ever had the round, or its key.
+#[test]
+fn shard_that_missed_a_cancelled_round_refuses_its_bids() {
+    let mut scenario = create_scenario(18, 4, 3, 2).with_machine_fault(
+        FIRST_SHARD,
+        Proposal.offset_by(0),
+        end_at(Checkpoint),
+        crash_nodes(1..=4),
+    );
+    scenario.rounds[0].cancellation_ms = Some(-1_000);
+    let report = run_to_end(&scenario);
+    assert_eq!((report.cancellation_count, report.unknown_count), (1, 0));
+}
+
 /// The other shards have sealed long before, and no share of their totals leaves a node.
 #[test]
 fn split_of_one_shard_delays_decryption_and_holds_nothing() {
@@ -401,7 +415,14 @@ fn malicious_machines_change_no_total() {
             report.malicious_action_count > 0 && report.guaranteed_bid_count > 0,
             "{behaviour:?}: {report:?}"
         );
-        assert_eq!(report.held_close_count, 0, "{behaviour:?}");
+        assert_eq!(
+            (report.held_close_count, report.skipped_round_count),
+            (0, 0),
+            "{behaviour:?}"
+        );
+        assert!(
+            behaviour != MaliciousBehaviour::FalseSummaryParts || !report.accused_nodes.is_empty()
+        );
     });
 }
 
