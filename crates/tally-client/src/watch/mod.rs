@@ -10,6 +10,7 @@ mod doubt;
 mod outlook;
 mod quorum_read;
 mod table;
+mod warm_up;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,6 +26,8 @@ pub use self::outlook::{Availability, Outlook};
 use self::quorum_read::QuorumRead;
 pub use self::table::Activity;
 use self::table::StatusTable;
+use self::warm_up::WarmUp;
+pub use self::warm_up::{WARM_NODE_COUNT, WARM_UP_LEAD};
 use crate::health::{HealthTable, SHORT_ATTEMPT_INTERVAL};
 use crate::operation::RequestTable;
 use crate::statuses::is_irreversibly_after;
@@ -54,13 +57,6 @@ const MIN_CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CHECK_RETRY_COUNT: u32 = 3;
 /// A check that fails after this time has timed out.
 const SLOW_CHECK_TIME: Duration = Duration::from_secs(2);
-/// A carrier that still has bids to send connects to further nodes at least this long before the
-/// close.
-pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
-/// The nodes to which it is then connected.
-pub const WARM_NODE_COUNT: usize = 5;
-/// It does so at a random time up to this long before the close, within the nodes' idle timeout.
-const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
@@ -111,9 +107,7 @@ pub struct Watch {
     is_urgent: bool,
     has_unsent_bids: bool,
     has_undeclared_bids: bool,
-    warm_up_lead: Option<Duration>,
-    /// The close for which further connections have been opened.
-    prepared_close_time: Option<Timestamp>,
+    warm_up: WarmUp,
     next_wakeup: Duration,
 }
 
@@ -152,8 +146,7 @@ impl Watch {
             is_urgent: false,
             has_unsent_bids: false,
             has_undeclared_bids: false,
-            warm_up_lead: None,
-            prepared_close_time: None,
+            warm_up: WarmUp::default(),
             next_wakeup: now,
         }
     }
@@ -276,21 +269,20 @@ impl Watch {
 
     /// Opens the connections for a failover when they are due, and otherwise returns that time.
     fn poll_warm_up(&mut self, now: Duration, health: &mut HealthTable) -> Option<Duration> {
-        let lead = *self.warm_up_lead.get_or_insert_with(|| {
-            WARM_UP_LEAD + health.draw_delay(MAX_WARM_UP_LEAD - WARM_UP_LEAD)
-        });
         let status = self
             .accepted
             .filter(|status| self.has_unsent_bids && status.phase == Phase::Bidding)?;
-        let due_at = self.convert_time(status.close_time?).saturating_sub(lead);
-        if now >= due_at
-            && std::mem::replace(&mut self.prepared_close_time, status.close_time)
-                != status.close_time
+        let close = (status.close_time?, self.convert_time(status.close_time?));
+        let spread = self.get_connection_spread();
+        for node in self
+            .warm_up
+            .take_due_nodes(now, health, close, spread)
+            .iter()
         {
-            self.checked = self.home.iter().map(|(node, _)| *node).collect();
-            (1..WARM_NODE_COUNT).for_each(|_| self.check_node(now, health, self.checked));
+            self.checked_at = now;
+            (self.requests).send_request(now, node, Call::Status, (node, Purpose::Check));
         }
-        (now < due_at).then_some(due_at)
+        self.warm_up.next_step
     }
 
     fn convert_time(&self, time: Timestamp) -> Duration {

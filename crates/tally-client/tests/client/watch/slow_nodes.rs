@@ -256,3 +256,29 @@ fn paused_and_outdated_nodes_delay_an_urgent_confirmation_by_under_a_second() {
         assert!(longest < Some(ms(1_000)), "{outdated_count}: {longest:?}");
     }
 }
+
+#[test]
+fn page_of_a_crowd_opens_one_spare_connection_and_replaces_paused_nodes() {
+    for seed in 0..10 {
+        for paused_count in 0..=2 {
+            let mut harness = open_crowded_round(seed);
+            harness.operation.set_has_unsent_bids(true);
+            harness.watch_until(CLOSE - ms(9_000), NodeSet::default(), |_, _| {});
+            let ranking = harness.health.rank_nodes(harness.now);
+            let paused: NodeSet = ranking[..paused_count].iter().copied().collect();
+            harness.watch_with_paused_nodes(CLOSE - ms(900), NodeSet::default(), paused, |_, _| {});
+            assert_eq!(harness.contacted.len(), 2 + paused_count, "{seed}");
+            let preferred = harness.health.rank_nodes(harness.now);
+            assert_eq!(preferred[..2], ranking[paused_count..][..2], "{seed}");
+        }
+    }
+}
+
+#[test]
+fn page_of_a_small_round_opens_five_connections() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.open_round(ms(1_000), |_, _| {});
+    harness.operation.set_has_unsent_bids(true);
+    harness.watch_until(CLOSE - ms(2_900), NodeSet::default(), |_, _| {});
+    assert_eq!(harness.contacted.len(), WARM_NODE_COUNT);
+}
