@@ -31,8 +31,25 @@ Peers that signed already know the submission's id, but 7 signatures may include
 **How the client gets it.** In the answer to its upload, which in a backlog of the last 5 s comes as soon as the certificate exists. My first version always answered early. At a busy node without a backlog, that cost a further
 request just before the verdict, and the model's queries rose from at most 200 to 400. A separate stream would also certify the early parts of a long pipelined request. It was not built, so those get their certificates only when the last part has arrived.
 
-**How long a silent origin is awaited.** The plan was two quiet periods. But a quiet client asks up to 7 s after the deadline, and a censor can be silent only towards its peers. The drain keeps its ten periods,
+**How long a silent origin is awaited.** The plan was two quiet periods. But a quiet client asks up to 14 s after the deadline, and a censor can be silent only towards its peers. The drain keeps its ten periods,
 and ends as soon as other ordered batches have the submissions. In the simulator the first shares then left within 12 s of the close in 16 cases, and 22.3 s after it with that rule disabled.
+
+## The first version on separate machines
+
+It asked a second node 2.5 to 7 s after the deadline, and replaced one that had not answered in 0.5 s. These are one run each of Last-second on 21 machines of 2 vCPUs.
+
+| Fault | Lost before | Lost | Result before | Result | Connections a page |
+|---|---|---|---|---|---|
+| None | 0 | 0 | 17.6, 19.4 s | 18.2 s | 2.7 |
+| Five killed | 2,340 | 33 | 29.8 s | **45.4 s** | **8.9** |
+| The brief's | 84 | 48 | 25.7 s | **36.0 s** | **6.0** |
+
+So it saved the bids and caused a storm. The nodes had no idle time, handshakes took longer than 0.5 s, and each unanswered question caused up to four more. Once the result was 12 s late, all 40,000 pages also asked a second node for the status. I changed four things together:
+
+- In a proven overload, a poll on the open connection shows whether the entry node runs. The question against a censor waits up to 14 s, in proportion to the delay. A fixed 9 to 14 s lost a simulated bid to two nodes with stalled links.
+- After the deadline, a node has 3 s to answer.
+- A crowd spreads its check of the status over 38 s.
+- A node that has signed for a submission admits it without a certificate. The early parts of an interrupted request have none.
 
 ## What they replace
 

@@ -81,6 +81,12 @@ pub struct ArrivalCertificate {
 }
 
 impl ArrivalCertificate {
+    /// Returns whether it names `submission`, with items of `kind` for `round`.
+    pub fn is_about(&self, round: RoundId, kind: ItemKind, submission: &Digest) -> bool {
+        (self.statement.round, self.statement.kind) == (round, kind)
+            && self.arrival.submission == *submission
+    }
+
     /// Returns whether the path is valid, and a weak quorum or more has signed. Every signature must be
     /// valid and of another node, so an invalid certificate costs one failed check.
     pub fn verify(&self, committee: &Committee) -> bool {

@@ -78,13 +78,17 @@ impl Announcement {
     }
 }
 
-/// A batch of the sender that has only the submission of `certificate`.
+/// A batch of the sender that has one submission, which was announced in time in another batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadmittedBatch {
     /// Whether the batch names the sender as its origin.
     pub has_origin: bool,
-    /// The proof that the batch is in time, although it is announced after the expiry.
-    pub certificate: ArrivalCertificate,
+    /// What the items are.
+    pub kind: ItemKind,
+    /// The submission's id.
+    pub submission: Digest,
+    /// The proof of that announcement, for the peers that have not signed it.
+    pub certificate: Option<ArrivalCertificate>,
 }
 
 impl ReadmittedBatch {
@@ -92,11 +96,8 @@ impl ReadmittedBatch {
     pub(crate) const MAX_COUNT: usize = 64;
 
     pub(crate) fn get_id(&self, sender: NodeId) -> BatchId {
-        let ArrivalCertificate {
-            arrival, statement, ..
-        } = &self.certificate;
         let origin = self.has_origin.then_some(sender);
-        BatchId::from_submissions(statement.kind, origin, &[arrival.submission])
+        BatchId::from_submissions(self.kind, origin, &[self.submission])
     }
 }
 

@@ -13,6 +13,9 @@ const REPLY_MARGIN: Duration = Duration::from_millis(60);
 /// The same for a node that has shown since the request that it runs. It is more likely busy than stopped.
 const HEARD_MARGIN: Duration = Duration::from_millis(400);
 
+/// The same in an overload after the deadline, where replacing busy nodes would slow all of them down.
+const OVERLOAD_MARGIN: Duration = Duration::from_secs(3);
+
 /// Returns how long from `time` a silent node can be waited for, if further queries and a copy are to fit
 /// before the deadline.
 pub(super) fn get_spare_time(context: &Context, time: Duration) -> Duration {
@@ -28,8 +31,8 @@ pub(super) enum Purpose {
     Upload { allowance: Duration, wait: Duration },
     /// The first query at a node, which acknowledges it at once.
     FirstQuery,
-    /// A long poll at a node that has answered before.
-    Poll,
+    /// A long poll at a node that has answered before. If it has a wait, the node stalls by exceeding that.
+    Poll(Option<Duration>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -54,9 +57,13 @@ impl Attempt {
         self.is_upload() && self.acknowledged_at.is_none()
     }
 
+    pub fn is_poll(&self) -> bool {
+        matches!(self.purpose, Purpose::Poll(_))
+    }
+
     /// Returns whether it is a query that its node may keep waiting.
     pub fn is_waiting_query(&self) -> bool {
-        self.purpose == Purpose::Poll || !self.is_upload() && self.acknowledged_at.is_some()
+        self.is_poll() || !self.is_upload() && self.acknowledged_at.is_some()
     }
 
     /// Returns when the request stalls unless its node is heard, or `None` if it can wait for long.
@@ -72,8 +79,15 @@ impl Attempt {
             health.get_round_trip(self.node),
         );
         let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
+        if let Purpose::Poll(Some(wait)) = self.purpose {
+            return Some(first_byte_time + wait + OVERLOAD_MARGIN);
+        }
         if self.is_waiting_query() {
             return None;
+        }
+        if context.is_delay_proven() && context.is_overdue() {
+            let answer_time = first_byte_time.max(record.acknowledged_at) + OVERLOAD_MARGIN;
+            return Some(answer_time + health.upload_delay);
         }
         let Purpose::Upload { allowance, wait } = self.purpose else {
             // Several silent nodes in a row are more likely all busy than all stopped.

@@ -38,8 +38,8 @@ pub(super) struct SharedState {
     pub downlink: Downlink,
     /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
     pub measurement: Option<(RequestId, u32)>,
-    /// Whether a node has proven that receipts are slow for everyone.
-    pub is_delay_proven: bool,
+    /// The longest delay of everyone's receipts that a node has proven.
+    pub proven_delay: Duration,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
     /// The silent nodes about which an earlier delivery has a pending query.
@@ -93,6 +93,10 @@ impl Context<'_> {
     /// Returns the time to the deadline, unless that is unknown or has passed.
     pub fn get_time_left(&self) -> Option<Duration> {
         self.state.deadline?.checked_sub(self.now)
+    }
+
+    pub fn is_delay_proven(&self) -> bool {
+        !self.state.proven_delay.is_zero()
     }
 
     /// Returns whether the deadline is known to have passed.

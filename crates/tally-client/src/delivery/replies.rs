@@ -188,8 +188,11 @@ impl Delivery {
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
             self.schedule.add_proven_delay(context, delay, has_batch);
-            self.schedule.await_certificate(context, delay);
-            context.state.is_delay_proven |= !delay.is_zero();
+            // A censor can replay an old certificate, but that proves no delay.
+            if !delay.is_zero() {
+                context.state.proven_delay = context.state.proven_delay.max(delay);
+                self.schedule.await_certificate(context);
+            }
         }
     }
 
@@ -232,7 +235,7 @@ impl Delivery {
         // Only a quorum of isolated nodes rules out a group that can keep the set open.
         let max_count = match is_isolated {
             true => committee.threshold(),
-            false if self.schedule.is_overloaded() || attempt.purpose == Purpose::Poll => 0,
+            false if self.schedule.is_overloaded() || attempt.is_poll() => 0,
             false => committee.weak_quorum(),
         };
         if self.lagging_count < max_count {

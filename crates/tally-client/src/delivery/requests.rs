@@ -79,7 +79,10 @@ impl Delivery {
             if stall_time.is_some_and(|time| context.poll_deadline(time)) {
                 context.health.mark_silent(context.now, attempt.node);
                 waiting.remove(attempt.node);
-                stalled.insert(attempt.node);
+                // A holder that is slow to answer a poll is more likely busy than one of many failed nodes.
+                if !attempt.is_poll() {
+                    stalled.insert(attempt.node);
+                }
             } else if attempt.is_upload() {
                 return State::Uploading;
             } else {
@@ -167,11 +170,13 @@ impl Delivery {
         let queried = self.get_queried_nodes();
         for node in self.polls.take_due_nodes(context, queried).iter() {
             let ids = self.tracker.get_unknown_ids();
-            let wait = self.schedule.get_poll_wait(context, node);
+            let check_wait =
+                (self.schedule.get_check_wait(context)).filter(|_| may_ask && !self.is_replicated);
+            let wait = check_wait.or_else(|| self.schedule.get_poll_wait(context, node));
             let wait = wait.filter(|_| may_ask).unwrap_or(POLL_WAIT).min(POLL_WAIT);
             let purpose = match self.polls.closing.contains(node) {
                 true => Purpose::FirstQuery,
-                false => Purpose::Poll,
+                false => Purpose::Poll(check_wait.map(|_| wait)),
             };
             self.polls.closing.remove(node);
             self.polls.ends_at = context.now + wait;
@@ -192,7 +197,7 @@ impl Delivery {
         };
         for node in nodes.iter() {
             let ids = self.tracker.get_late_ids();
-            self.start_query(context, node, Purpose::Poll, ids, ENTRY_NODE_WAIT);
+            self.start_query(context, node, Purpose::Poll(None), ids, ENTRY_NODE_WAIT);
         }
         true
     }
@@ -303,7 +308,7 @@ impl Delivery {
                 .union(self.holder.into_iter().collect());
             self.polls.nodes = self.polls.nodes.intersection(kept);
             self.cancel_attempts(context, |attempt| {
-                attempt.purpose == Purpose::Poll && !kept.contains(attempt.node)
+                attempt.is_poll() && !kept.contains(attempt.node)
             });
         }
     }

@@ -18,10 +18,10 @@ pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
 const DELAY_FACTOR: u32 = 2;
 /// This close to the deadline, a submission with an arrival certificate causes no question.
 const QUIET_PERIOD: Duration = Duration::from_secs(5);
-/// The certificate is awaited only with under this multiple of the proven delay left.
-const QUIET_FACTOR: u32 = 6;
 /// Without an overload, the first question after the deadline, or after a failure, is spread over this time.
 const SPREAD: Duration = Duration::from_secs(1);
+/// In an overload, the holder of such a submission has to answer a poll this often after the deadline.
+const CHECK_INTERVAL: Duration = Duration::from_secs(4);
 /// What a busy node may add to the round trip of a poll.
 const POLL_MARGIN: Duration = Duration::from_millis(200);
 /// While only isolated nodes may hold a submission, an interval is at most this fraction of the time left.
@@ -101,10 +101,8 @@ impl AskSchedule {
     /// Returns the start and the end of the time without questions, unless one has followed the deadline.
     fn get_quiet_period(&self, context: &Context) -> Option<std::ops::Range<Duration>> {
         let (deadline, Protection { period, jitter, .. }) = self.get_protection(context)?;
-        let delay = match context.state.is_delay_proven {
-            true => period.mul_f64(0.125 + 0.225 * jitter),
-            false => SPREAD.mul_f64(0.3 + 0.7 * jitter),
-        };
+        let delay = (3 * context.state.proven_delay).clamp(SPREAD, period.mul_f64(0.7).max(SPREAD));
+        let delay = delay.mul_f64(0.65 + 0.35 * jitter);
         (self.ask_times.is_none_or(|(_, time)| time < deadline))
             .then(|| deadline.saturating_sub(QUIET_PERIOD)..deadline + delay)
     }
@@ -136,9 +134,24 @@ impl AskSchedule {
     /// uploads that have no certificate.
     pub fn get_failover_time(&self, context: &Context) -> Duration {
         (self.get_protection(context))
-            .filter(|_| context.state.is_delay_proven && self.is_quiet(context))
+            .filter(|_| context.is_delay_proven() && self.is_quiet(context))
             .map_or(Duration::ZERO, |(deadline, protection)| {
                 deadline + SPREAD.mul_f64(protection.jitter)
+            })
+    }
+
+    /// Returns the wait of a poll that shows whether the holder still runs, while an overload postpones all
+    /// questions. That costs far less than a connection to another node.
+    pub fn get_check_wait(&self, context: &Context) -> Option<Duration> {
+        let (deadline, protection) = self.get_protection(context)?;
+        let check_time = deadline + SPREAD.mul_f64(protection.jitter);
+        (context.is_delay_proven()
+            && self.get_quiet_period(context).is_some()
+            && self.get_ask_time(context) > check_time)
+            .then(|| {
+                check_time
+                    .checked_sub(context.now)
+                    .unwrap_or(CHECK_INTERVAL)
             })
     }
 
@@ -173,8 +186,8 @@ impl AskSchedule {
             && (context.state.deadline).is_none_or(|deadline| context.now < deadline + period)
     }
 
-    /// Notes a proven `delay`. The first question gives the submission a second holder, so it waits only
-    /// for a node that `has_batch` to name, and only briefly.
+    /// Notes a proven `delay`. Without an arrival certificate, the first question gives the submission a
+    /// second holder, so it waits only for a node that `has_batch` to name, and only briefly.
     pub fn add_proven_delay(&mut self, context: &mut Context, delay: Duration, has_batch: bool) {
         self.proven_delay = self.proven_delay.max(delay);
         let interval = context.health.add_jitter(delay * DELAY_FACTOR);
@@ -186,21 +199,20 @@ impl AskSchedule {
                 });
                 self.next_ask_at.max(last_time + interval).min(limit)
             }
+            None if let Some(protection) = self.protection => {
+                self.next_ask_at.max(protection.sent_at + interval)
+            }
             None if has_batch => context.now,
             None if self.next_ask_at.is_zero() => context.now + interval.min(3 * USUAL_DELAY),
             None => self.next_ask_at,
         };
     }
 
-    /// Gives the entry node up to half of the time left for an arrival certificate, once, if the deadline is near
-    /// in proportion to `proven_delay`. A censor can replay an old delay certificate, but that proves no delay.
-    pub fn await_certificate(&mut self, context: &Context, proven_delay: Duration) {
-        let period = QUIET_PERIOD.min(proven_delay * QUIET_FACTOR);
-        if let Some(time_left) = context.get_time_left().filter(|time| *time < period) {
+    /// Gives the entry node up to half of the time left for an arrival certificate, once.
+    pub fn await_certificate(&mut self, context: &Context) {
+        if let Some(time_left) = context.get_time_left().filter(|_| self.ask_times.is_none()) {
             let time = context.now + (time_left / 2).clamp(POLL_MARGIN, USUAL_DELAY);
-            self.next_ask_at = self
-                .next_ask_at
-                .max(*self.awaited_until.get_or_insert(time));
+            self.next_ask_at = (self.next_ask_at).max(*self.awaited_until.get_or_insert(time));
         }
     }
 
@@ -234,7 +246,7 @@ impl AskSchedule {
     pub fn get_poll_wait(&self, context: &Context, node: NodeId) -> Option<Duration> {
         let reply_time = context.now + context.health.get_round_trip(node) + POLL_MARGIN;
         let wait = self.get_ask_time(context).checked_sub(reply_time);
-        (self.is_censorable(context) && !(self.is_quiet(context) && context.state.is_delay_proven))
+        self.is_censorable(context)
             .then(|| wait.unwrap_or(USUAL_DELAY))
     }
 }

@@ -130,13 +130,13 @@ impl Delivery {
 
     /// Keeps `certificate` if it proves more than the last one. Returns `false` if it is invalid.
     pub fn add_arrival(&mut self, state: &SharedState, certificate: ArrivalCertificate) -> bool {
-        let (header, statement) = (self.submission.header(), certificate.statement);
+        let header = self.submission.header();
         let committee = state.get_signing_committee(header.round);
         let has_quorum = certificate.has_quorum(committee);
         if self.schedule.is_certified() || self.arrival.is_some() && !has_quorum {
             return true;
         }
-        if (statement.round, statement.kind) != (header.round, header.kind)
+        if !certificate.is_about(header.round, header.kind, &self.submission.id())
             || !certificate.verify(committee)
         {
             return false;
@@ -392,7 +392,7 @@ impl Delivery {
                 arrival,
             },
             wait,
-            is_first: purpose != Purpose::Poll,
+            is_first: !matches!(purpose, Purpose::Poll(_)),
         };
         let id = context.send_request(node, call, Pending::Delivery(self.index));
         self.add_attempt(context, id, node, purpose, entry_node);

@@ -112,7 +112,7 @@ impl Transfer {
                 uplink: Uplink::new(),
                 downlink: Downlink::default(),
                 measurement: None,
-                is_delay_proven: false,
+                proven_delay: Duration::ZERO,
                 is_closing: false,
                 suspected_nodes: NodeSet::default(),
                 created_at: now,

@@ -378,6 +378,12 @@ impl Watch {
         if let Some(due_at) = change_due_at {
             let interval = MIN_CHECK_INTERVAL.max(now.saturating_sub(due_at) / 4);
             let interval = health.add_jitter(interval.min(self.get_max_check_interval()));
+            // If the result is late because the nodes are busy, a crowd's checks delay it further.
+            let spread = match self.is_in_burst(due_at.max(now)) {
+                true => health.draw_delay((4 * self.get_connection_spread()).min(BURST_PERIOD)),
+                false => Duration::ZERO,
+            };
+            let interval = (interval + spread).min(self.get_max_check_interval());
             self.next_check_at = self.next_check_at.min(due_at.max(now) + interval);
         }
     }

@@ -92,3 +92,25 @@ fn uncertified_bid_survives_a_paused_entry_node_and_a_paused_second_node() {
     let run = (scenario.with_fault(Fault::Paused, 7, CLOSE - ms(1_900))).run();
     assert_all_counted(&run, ());
 }
+
+#[test]
+fn poll_finds_a_paused_node_long_before_the_question_against_censors() {
+    let mut scenario = create_burst(ms(3_000), ms(12_000));
+    scenario.backlog = ms(5_000);
+    let run = (scenario.with_fault(Fault::Paused, 1, CLOSE - ms(2_000))).run();
+    assert_all_counted(&run, ());
+    let copies = Vec::from_iter(run.reports.iter().flat_map(|report| &report.uploads[1..]));
+    assert!(!copies.is_empty());
+    assert!(copies.iter().all(|upload| upload.sent_after < ms(9_000)));
+}
+
+/// Every node leaves requests unread for 1.5 s from the close on.
+#[test]
+fn busy_nodes_get_one_question_for_each_submission_after_the_deadline() {
+    let scenario = create_burst(ms(3_000), ms(22_000));
+    let run = (scenario.with_fault(Fault::Busy(ms(1_500)), 21, CLOSE)).run();
+    assert_all_counted(&run, ());
+    // The first carrier asks earlier too, since its delay is not yet certified.
+    let count = run.first_query_count;
+    assert!(count <= run.reports.len() + 10, "{count}");
+}

@@ -230,7 +230,6 @@ impl Batcher {
             (self.unlogged_ids.drain(..)).for_each(|id| self.omission_log.push(id));
         }
         self.omission_log.flush_omissions(environment.context);
-        self.certifier.announce_batches(environment);
         let find_batch = |id: &Digest| self.stored_submissions.get(id).copied();
         (environment.mempool).supersede_batches(&environment.close, find_batch);
     }

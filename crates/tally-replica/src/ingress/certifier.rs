@@ -16,9 +16,10 @@ use crate::context::Context;
 use crate::timer::Timer;
 use crate::{AnnouncedBatch, Announcement, ArrivalMessage, Batch, BatchId, Message};
 
-/// How long a batch waits for others to share its announcement, near the deadline and before then. The
-/// log orders most batches within the latter, and they need none.
+/// How long a batch waits for others to share its announcement, near the deadline, in a backlog and
+/// otherwise. The log orders most batches within the last, and they need none.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
+const BACKLOG_INTERVAL: Duration = Duration::from_millis(200);
 const USUAL_INTERVAL: Duration = Duration::from_millis(500);
 /// A client that waits has got its certificate long before this age.
 const RETENTION_PERIOD: Duration = Duration::from_secs(60);
@@ -73,8 +74,8 @@ impl ArrivalCertifier {
         });
     }
 
-    /// Announces the published batches that are due.
-    pub fn announce_batches(&mut self, environment: &mut Environment) {
+    /// Announces the published batches that are due. `has_delay` is whether this node's receipts are slow.
+    pub fn announce_batches(&mut self, environment: &mut Environment, has_delay: bool) {
         let Environment {
             context,
             mempool,
@@ -85,7 +86,8 @@ impl ArrivalCertifier {
         let is_needless = |batch: &mut PublishedBatch| {
             close.now >= close.expiry
                 || batch.id.kind != close.kind
-                || !close.requires_pacing() && mempool.availability.is_settled(&batch.id)
+                || !(close.requires_pacing() || has_delay)
+                    && mempool.availability.is_settled(&batch.id)
         };
         loop {
             while self.unannounced.pop_front_if(is_needless).is_some() {}
@@ -96,6 +98,7 @@ impl ArrivalCertifier {
                 // A peer that gets the acknowledgement must know which submissions it awaits.
                 true if mempool.is_synced(context, &first.id) => Duration::ZERO,
                 true => URGENT_INTERVAL,
+                false if has_delay => BACKLOG_INTERVAL,
                 false => USUAL_INTERVAL,
             };
             if !context.poll_deadline(Timer::Announcement, first.published_at + interval) {

@@ -21,10 +21,10 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState, decode_base64};
+use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
-    Answer, Answers, ArrivalCertificate, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId,
-    NodeSet, Reason, Refusal, RoundId, Signature, Signed, Submission, VerifiedRound,
+    Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId, NodeSet, Reason,
+    Refusal, RoundId, Signature, Signed, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
@@ -119,6 +119,8 @@ impl Ingress {
     /// Screens and publishes the admitted submissions that are due.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
         self.batcher.publish_batches(environment);
+        let has_delay = self.delay_certifier.has_delay(environment.context);
+        (self.batcher.certifier).announce_batches(environment, has_delay);
         self.readmission.send_certificates(environment);
     }
 
@@ -156,31 +158,26 @@ impl Ingress {
         {
             self.admission.remove_submission(&id);
         }
-        if let Request::Query { query, .. } = &request
-            && let Some(Ok(certificate)) = query
-                .arrival
-                .as_deref()
-                .map(decode_base64::<ArrivalCertificate>)
-            && submission_id == Some(certificate.arrival.submission)
+        if let (Request::Query { query, .. }, Some(id)) = (&request, submission_id)
+            && let Some(text) = &query.arrival
             && environment.close.is_readmitting(kind)
-            && (self
-                .batcher
-                .find_batch(environment.mempool, &certificate.arrival.submission))
-            .is_none()
+            && self.batcher.find_batch(environment.mempool, &id).is_none()
         {
-            self.readmission
-                .add_certificate(environment.context, &certificate);
+            (self.readmission).add_certificate(environment.context, kind, id, text);
         }
+        let announced_batch = (submission_id.filter(|_| matches!(request, Request::Query { .. })))
+            .and_then(|id| self.readmission.find_batch(environment.mempool, kind, &id));
         let waiter = Waiter {
             kind,
             ids: ids.to_vec(),
             resolved_count: 0,
             deadline: environment.context.now.monotonic + max_wait,
             submission_id,
-            batch: batch.map(|digest| BatchId {
+            batch: (batch.map(|digest| BatchId {
                 kind: Some(kind),
                 digest,
-            }),
+            }))
+            .or(announced_batch),
             entry_node,
             has_wait: !max_wait.is_zero(),
         };
@@ -247,13 +244,9 @@ impl Ingress {
             mempool.availability.is_ordered(&id)
                 || holder_count >= context.committee().blocking_minority()
         };
-        let certificate = (self.readmission).find_certificate(waiter.kind, &submission_id);
-        let certified_batch = certificate.map(|certificate| BatchId {
-            kind: Some(waiter.kind),
-            digest: certificate.arrival.batch,
-        });
+        let announced_batch = (self.readmission).find_batch(mempool, waiter.kind, &submission_id);
         let state = if waiter.ids.iter().all(is_executed)
-            || batch.into_iter().chain(certified_batch).any(is_replicated)
+            || batch.into_iter().chain(announced_batch).any(is_replicated)
         {
             StorageState::Replicated
         } else if batch.is_some() {
@@ -267,7 +260,7 @@ impl Ingress {
             state,
             batch: batch.map(|id| id.digest),
             is_admitting: environment.close.is_admitting(waiter.kind)
-                || certificate.is_some() && environment.close.is_readmitting(waiter.kind),
+                || announced_batch.is_some() && environment.close.is_readmitting(waiter.kind),
             has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold()
                 && !environment.peers.is_isolated(context),
             is_lagging: environment.is_lagging(),
@@ -409,10 +402,10 @@ impl Ingress {
         let is_in_flight = self.admission.contains(&submission.id())
             || self.batcher.find_batch(mempool, &submission.id()).is_some();
         let kind = submission.header().kind;
-        let certificate = (self.readmission.find_certificate(kind, &submission.id()))
-            .filter(|_| !close.is_admitting(kind) && close.is_readmitting(kind) && !is_in_flight)
-            .cloned();
-        if !close.is_admitting(kind) && certificate.is_none() {
+        let is_readmitted = !(close.is_admitting(kind) || is_in_flight)
+            && close.is_readmitting(kind)
+            && (self.readmission.find_batch(mempool, kind, &submission.id())).is_some();
+        if !close.is_admitting(kind) && !is_readmitted {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
             return if is_in_flight {
@@ -422,7 +415,7 @@ impl Ingress {
             };
         }
         if !is_in_flight {
-            if !close.is_clock_confirmed && certificate.is_none() {
+            if !close.is_clock_confirmed && !is_readmitted {
                 self.uncounted.add_declined(&submission.header().item_ids);
                 return Err(create_unconfirmed_error());
             }
@@ -448,15 +441,16 @@ impl Ingress {
             (self.batcher).check_penalty(carrier, close.admission_time_left())?;
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
-        match (self.admission.admit(&admitted, claim_size), certificate) {
+        match (self.admission.admit(&admitted, claim_size), is_readmitted) {
             (false, _) => {}
-            (true, None) => self.batcher.push_submission(environment, admitted),
-            // Peers check the batch's id against the certificate, so it is published alone and whole.
-            (true, Some(certificate)) => {
+            (true, false) => self.batcher.push_submission(environment, admitted),
+            // Peers check the batch's id against the submission's, so it is published alone and whole.
+            (true, true) => {
                 let batch = Batch::from_submissions(kind, vec![admitted.submission.clone()]);
                 let batch = mempool.assign_origin(context, batch);
                 mempool.readmit_batch(context, batch.id());
-                self.readmission.add_batch(&batch, certificate);
+                self.readmission
+                    .add_batch(&batch, kind, admitted.submission.id());
                 (self.batcher).publish_batch(environment, None, &[admitted], batch);
             }
         }

@@ -4,10 +4,12 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
+use tally_protocol::api::decode_base64;
 use tally_protocol::{ArrivalCertificate, Digest, ItemKind, NodeId};
 
 use super::Environment;
 use crate::context::Context;
+use crate::mempool::Mempool;
 use crate::timer::Timer;
 use crate::{ArrivalMessage, Batch, BatchId, Message, ReadmittedBatch};
 
@@ -30,16 +32,20 @@ pub(super) struct Readmission {
 }
 
 impl Readmission {
-    /// Keeps `certificate` if it is valid for this round.
-    pub fn add_certificate(&mut self, context: &Context, certificate: &ArrivalCertificate) {
-        let (id, statement) = (certificate.arrival.submission, certificate.statement);
-        let certificate = certificate.to_weak(context.committee());
-        if self.find_certificate(statement.kind, &id).is_some()
-            || statement.round != context.round
-            || !certificate.verify(context.committee())
-        {
+    /// Keeps the certificate that `text` encodes, if it is valid for submission `id` with items of `kind`.
+    pub fn add_certificate(&mut self, context: &Context, kind: ItemKind, id: Digest, text: &str) {
+        let committee = context.committee();
+        let decode = || decode_base64::<ArrivalCertificate>(text).ok();
+        let Some(certificate) = (self.find_certificate(kind, &id).is_none())
+            .then(|| Some(decode()?.to_weak(committee)))
+            .flatten()
+            .filter(|certificate| {
+                certificate.is_about(context.round, kind, &id) && certificate.verify(committee)
+            })
+        else {
             return;
-        }
+        };
+        let statement = certificate.statement;
         self.certificates.insert(id, certificate);
         let ids = self.submissions.entry(statement.origin).or_default();
         ids.push_back(id);
@@ -48,15 +54,26 @@ impl Readmission {
         }
     }
 
-    pub fn find_certificate(&self, kind: ItemKind, id: &Digest) -> Option<&ArrivalCertificate> {
+    fn find_certificate(&self, kind: ItemKind, id: &Digest) -> Option<&ArrivalCertificate> {
         (self.certificates.get(id)).filter(|certificate| certificate.statement.kind == kind)
     }
 
-    /// Notes that this node publishes `batch`, which has only the submission of `certificate`.
-    pub fn add_batch(&mut self, batch: &Batch, certificate: ArrivalCertificate) {
+    /// Returns the batch in which submission `id` was announced in time, by a certificate or to this node.
+    pub fn find_batch(&self, mempool: &Mempool, kind: ItemKind, id: &Digest) -> Option<BatchId> {
+        let certified = self.find_certificate(kind, id).map(|certificate| BatchId {
+            kind: Some(kind),
+            digest: certificate.arrival.batch,
+        });
+        certified.or_else(|| mempool.find_announced_batch(kind, id))
+    }
+
+    /// Notes that this node publishes `batch`, which has only the submission `id` with items of `kind`.
+    pub fn add_batch(&mut self, batch: &Batch, kind: ItemKind, id: Digest) {
         self.unsent.push(ReadmittedBatch {
             has_origin: batch.origin().is_some(),
-            certificate,
+            kind,
+            submission: id,
+            certificate: self.find_certificate(kind, &id).cloned(),
         });
     }
 
@@ -72,7 +89,7 @@ impl Readmission {
                 !(availability.is_settled(&id) || availability.has_weak_certificate(context, &id))
             };
             self.sent.retain(|batch| {
-                (environment.close).is_readmitting(batch.certificate.statement.kind)
+                (environment.close).is_readmitting(batch.kind)
                     && is_pending(batch.get_id(context.node))
             });
             let count = self.sent.len().min(ReadmittedBatch::MAX_COUNT);

@@ -4,7 +4,7 @@
 //! A client with a quorum of these signatures may wait until after the deadline. So the table is apart
 //! from [`Availability`](super::availability::Availability), where further announcements can displace a batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tally_protocol::{ArrivalRoot, Digest, ItemKind, NodeId, NodeSet};
@@ -17,7 +17,7 @@ use crate::{Announcement, ArrivalMessage, BatchId, Message, ReadmittedBatch};
 
 /// What a batch counts for at least, in submissions.
 const MIN_CHARGE: usize = 32;
-/// The missing submissions of one origin beyond which this node signs no more. Their ids take 8 MiB.
+/// The missing submissions of one origin beyond which this node signs no more. They take about 30 MiB.
 const MAX_CHARGE: usize = MIN_CHARGE * MAX_UNKNOWN_BATCHES;
 /// How much a client's estimate of the deadline may differ from this node's.
 const CLOCK_MARGIN: Duration = Duration::from_secs(5);
@@ -25,17 +25,26 @@ const CLOCK_MARGIN: Duration = Duration::from_secs(5);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 struct MissingBatch {
-    /// The submissions that are not known to be ordered in another batch.
     submissions: Vec<Digest>,
+    /// The number of leading ones that are known to be ordered in other batches.
+    ordered_count: usize,
     /// The first origin, and what its account is charged.
     charge: (NodeId, usize),
     /// The origins that announced it so near the deadline that its clients may rely on the signature.
     awaited_origins: NodeSet,
 }
 
+impl MissingBatch {
+    fn is_superseded(&self) -> bool {
+        self.ordered_count == self.submissions.len()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Witness {
     batches: BTreeMap<BatchId, MissingBatch>,
+    /// The first of those batches that has each submission.
+    submissions: HashMap<Digest, BatchId>,
     charges: BTreeMap<NodeId, usize>,
     next_sweep: Duration,
 }
@@ -43,8 +52,14 @@ pub(super) struct Witness {
 impl Witness {
     /// Forgets batch `id`, which is stored or ordered.
     pub fn remove_batch(&mut self, id: &BatchId) {
-        if let Some(MissingBatch { charge, .. }) = self.batches.remove(id) {
-            *self.charges.entry(charge.0).or_default() -= charge.1;
+        let Some(batch) = self.batches.remove(id) else {
+            return;
+        };
+        *self.charges.entry(batch.charge.0).or_default() -= batch.charge.1;
+        for submission in &batch.submissions {
+            if self.submissions.get(submission) == Some(id) {
+                self.submissions.remove(submission);
+            }
         }
     }
 
@@ -55,7 +70,7 @@ impl Witness {
 
     /// Returns whether other batches have got all submissions of the missing batch `id` ordered.
     pub fn is_superseded(&self, id: &BatchId) -> bool {
-        (self.batches.get(id)).is_some_and(|batch| batch.submissions.is_empty())
+        (self.batches.get(id)).is_some_and(MissingBatch::is_superseded)
     }
 
     /// Returns whether a client may still upload a submission of `kind` again, because this node has
@@ -63,7 +78,7 @@ impl Witness {
     pub fn is_awaiting(&self, kind: Option<ItemKind>, abandoned: NodeSet) -> bool {
         self.batches.iter().any(|(id, batch)| {
             id.kind == kind
-                && !batch.submissions.is_empty()
+                && !batch.is_superseded()
                 && !batch.awaited_origins.difference(abandoned).is_empty()
         })
     }
@@ -101,8 +116,12 @@ impl Mempool {
             let batch = witness.batches.entry(id).or_insert_with(|| {
                 let size = announced.submissions.len().max(MIN_CHARGE);
                 *charge += size;
+                for submission in &announced.submissions {
+                    witness.submissions.entry(*submission).or_insert(id);
+                }
                 MissingBatch {
                     submissions: announced.submissions,
+                    ordered_count: 0,
                     charge: (origin, size),
                     awaited_origins: NodeSet::default(),
                 }
@@ -115,6 +134,11 @@ impl Mempool {
         context.send(origin, Message::Arrival(message));
     }
 
+    /// Returns a missing batch of `kind` that has `submission`, if this node has signed for one.
+    pub fn find_announced_batch(&self, kind: ItemKind, submission: &Digest) -> Option<BatchId> {
+        (self.witness.submissions.get(submission).copied()).filter(|id| id.kind == Some(kind))
+    }
+
     /// Notes which missing submissions are in another batch that is ordered, once only the drain is left.
     /// `find_batch` returns a stored batch that has a submission.
     pub fn supersede_batches(
@@ -124,16 +148,17 @@ impl Mempool {
     ) {
         if view.admission.is_none() && view.now >= self.witness.next_sweep {
             self.witness.next_sweep = view.now + SWEEP_INTERVAL;
-            let is_ordered = |id: &mut Digest| {
+            let is_ordered = |id: &&Digest| {
                 find_batch(id).is_some_and(|batch| self.availability.is_ordered(&batch))
             };
             for batch in self.witness.batches.values_mut() {
-                while batch.submissions.pop_if(is_ordered).is_some() {}
+                let remaining = batch.submissions[batch.ordered_count..].iter();
+                batch.ordered_count += remaining.take_while(is_ordered).count();
             }
         }
     }
 
-    /// Makes this node's batch `id` timely, since its submission has an arrival certificate.
+    /// Makes this node's batch `id` timely, since its submission was announced in time.
     pub fn readmit_batch(&mut self, context: &Context, id: BatchId) {
         if !self.availability.is_settled(&id) {
             self.availability.mark_readmitted(context.node, id);
@@ -149,15 +174,20 @@ impl Mempool {
         batches: &[ReadmittedBatch],
     ) {
         for batch in batches.iter().take(ReadmittedBatch::MAX_COUNT) {
-            let (id, statement) = (batch.get_id(sender), batch.certificate.statement);
+            let id = batch.get_id(sender);
             if self.availability.is_settled(&id) || self.availability.is_timely(view, &id) {
                 continue;
             }
-            if !(statement.round == context.round
-                && view.is_readmitting(statement.kind)
-                && batch.certificate.verify(context.committee()))
-            {
+            if !view.is_readmitting(batch.kind) {
                 return;
+            }
+            match &batch.certificate {
+                _ if (self.find_announced_batch(batch.kind, &batch.submission)).is_some() => {}
+                None => continue,
+                Some(certificate)
+                    if certificate.is_about(context.round, batch.kind, &batch.submission)
+                        && certificate.verify(context.committee()) => {}
+                Some(_) => return,
             }
             self.availability.mark_readmitted(sender, id);
             if !self.store.contains(&id) {

@@ -2,6 +2,8 @@
 
 use tally_protocol::api::encode_base64;
 
+use tally_protocol::ArrivalCertificate;
+
 use super::*;
 use crate::{AnnouncedBatch, Announcement, ArrivalMessage, ReadmittedBatch};
 
@@ -194,12 +196,40 @@ fn only_a_valid_certificate_makes_a_peer_store_a_batch_after_the_expiry() {
         {
             let message = ArrivalMessage::Readmit(vec![ReadmittedBatch {
                 has_origin: true,
-                certificate,
+                kind: ItemKind::Bid,
+                submission: submission.id(),
+                certificate: Some(certificate),
             }]);
             entry.node.receive(3, Message::Arrival(message));
             entry.node.receive(3, Message::Batch(batch.clone()));
             assert_eq!(entry.node.has_stored(batch.id()), expected);
         }
         assert!(is_open || !entry.readmit(&submission, &valid));
+    }
+}
+
+#[test]
+fn node_that_has_signed_for_a_submission_needs_no_certificate() {
+    let mut entry = EntryNode::start_at(-1_000);
+    let [uploaded, relayed, unannounced] = [0, 1, 2].map(|lane| entry.create_submission(lane));
+    let message = ArrivalMessage::Announce(create_announcement(&[uploaded.id(), relayed.id()]));
+    entry.node.receive(ORIGIN, Message::Arrival(message));
+    entry.node.now.wall = CLOSE_TIME + Duration::from_secs(5);
+    entry.node.advance_time(6_000);
+    for (submission, expected) in [(&unannounced, 0), (&uploaded, 1)] {
+        entry.send_request(Request::Submit(submission.clone()), 0);
+        assert_eq!(entry.take_batches().len(), expected);
+    }
+    for (submission, expected) in [(unannounced, false), (relayed, true)] {
+        let message = ArrivalMessage::Readmit(vec![ReadmittedBatch {
+            has_origin: true,
+            kind: ItemKind::Bid,
+            submission: submission.id(),
+            certificate: None,
+        }]);
+        let batch = entry.node.sign_batch(3, submission);
+        entry.node.receive(3, Message::Arrival(message));
+        entry.node.receive(3, Message::Batch(batch.clone()));
+        assert_eq!(entry.node.has_stored(batch.id()), expected);
     }
 }
