@@ -51,6 +51,9 @@ So it saved the bids and caused a storm. The nodes had no idle time, handshakes 
 - A crowd spreads its check of the status over 38 s.
 - A node that has signed for a submission admits it without a certificate. The early parts of an interrupted request have none.
 
+**Copies in a backlog.** After the deadline a slow fetch used to end as `missing` without a consequence, and now it caused a copy. A node with a delay therefore asks for one only once its request to every live holder has failed.
+The price is that a censor which keeps sending other batches slowly can use up the period, in an overload that lasts as long. It won in the last 5 s before, too.
+
 ## What they replace
 
 | Mechanism | Outcome |
@@ -74,4 +77,4 @@ Each row disables one rule. The tests are `arrivals::` in `tally-sim`.
 The model of the client found that a second node which was paused used up the one question after the deadline, since the poll at the paused entry node still counted as waiting.
 Seven node processes then lost 20 of 95,000 bids with two paused 1.5 s before the close. The model loses bids in the same way without a certificate, so that rule now also applies in the last 5 s.
 
-`backlog_does_not_prolong_the_wait_for_a_stopped_node` required that bids were lost, which no longer happens. Its stopped node now announces batches that no client has. It still fails without its rule, with 37 s against 27 s.
+`backlog_does_not_prolong_the_wait_for_a_stopped_node` required that bids were lost, which no longer happens. Its stopped node now announces batches that no client has. It still fails without its rule, with 30 s against 20 s.

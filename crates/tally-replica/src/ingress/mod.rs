@@ -51,6 +51,9 @@ use crate::{Action, Authentication, Batch, BatchId, Request, RequestId};
 /// This close to the deadline and in a backlog, a request is answered as soon as its submission gets its arrival certificate.
 const EARLY_ANSWER_PERIOD: Duration = Duration::from_secs(5);
 
+/// The time between two searches for the requests whose submissions need a copy after the deadline.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
@@ -108,6 +111,7 @@ pub(crate) struct Ingress {
     was_admitting: bool,
     was_isolated: bool,
     live_peers: NodeSet,
+    next_sweep: Duration,
 }
 
 impl Ingress {
@@ -245,6 +249,11 @@ impl Ingress {
                 || holder_count >= context.committee().blocking_minority()
         };
         let announced_batch = (self.readmission).find_batch(mempool, waiter.kind, &submission_id);
+        // A copy of each batch in a backlog would double that.
+        let needs_copy = |id: BatchId| {
+            !(self.delay_certifier.has_delay(context)
+                && mempool.is_arriving(&id, environment.peers.live()))
+        };
         let state = if waiter.ids.iter().all(is_executed)
             || batch.into_iter().chain(announced_batch).any(is_replicated)
         {
@@ -260,7 +269,8 @@ impl Ingress {
             state,
             batch: batch.map(|id| id.digest),
             is_admitting: environment.close.is_admitting(waiter.kind)
-                || announced_batch.is_some() && environment.close.is_readmitting(waiter.kind),
+                || announced_batch.is_some_and(needs_copy)
+                    && environment.close.is_readmitting(waiter.kind),
             has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold()
                 && !environment.peers.is_isolated(context),
             is_lagging: environment.is_lagging(),
@@ -495,8 +505,18 @@ impl Ingress {
             !std::mem::replace(&mut self.was_isolated, is_isolated) && is_isolated;
         let can_admit =
             (environment.close.kind).is_some_and(|kind| environment.close.is_readmitting(kind));
-        if is_reopened || has_become_isolated || can_admit && !lost_peers.is_empty() {
-            let is_stranded = |batch: BatchId| environment.mempool.is_stranded(&batch, live);
+        // After the deadline, that is also due once the request for its batch has failed.
+        let now = environment.context.now.monotonic;
+        let is_sweep_due = can_admit && !is_admitting && now >= self.next_sweep;
+        if is_sweep_due {
+            self.next_sweep = now + SWEEP_INTERVAL;
+        }
+        if is_reopened || has_become_isolated || is_sweep_due || can_admit && !lost_peers.is_empty()
+        {
+            let is_stranded = |batch: BatchId| {
+                environment.mempool.is_stranded(&batch, live)
+                    || is_sweep_due && !environment.mempool.is_arriving(&batch, live)
+            };
             let waiters = std::mem::take(&mut self.waiters).into_iter();
             let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {
                 has_become_isolated && waiter.submission_id.is_some()

@@ -81,6 +81,8 @@ struct MissingBatch {
     /// The holders that have said that they lack it, and when the last one did.
     lacking: NodeSet,
     lacked_at: Duration,
+    /// The holders at which a request for it has ended without a reply.
+    failed: NodeSet,
 }
 
 struct Request {
@@ -138,6 +140,8 @@ pub(super) struct Fetcher {
     live: NodeSet,
     /// The peers that have let a request time out, and have sent no batch or denial since.
     unresponsive: NodeSet,
+    /// Those of them at which a request has also ended.
+    failed: NodeSet,
     window: Window,
     /// The round trip to a quorum, without the queues that this node's requests cause.
     base_round_trip: Duration,
@@ -172,6 +176,18 @@ impl Fetcher {
     pub fn get_unresponsive_holders(&self, id: &BatchId) -> NodeSet {
         let holders = self.batches.get(id).map(|batch| batch.holders);
         holders.unwrap_or_default().intersection(self.unresponsive)
+    }
+
+    /// Returns whether the missing batch `id` has a `live` holder that has not failed to send it.
+    pub fn is_arriving(&self, id: &BatchId, live: NodeSet) -> bool {
+        self.batches.get(id).is_some_and(|batch| {
+            let failed = batch.failed.union(batch.lacking).union(self.failed);
+            !batch
+                .holders
+                .intersection(live)
+                .difference(failed)
+                .is_empty()
+        })
     }
 
     /// Notes that `holder` has acknowledged batch `id`. Its origin may have pushed it.
@@ -256,6 +272,7 @@ impl Fetcher {
                 tried: NodeSet::default(),
                 lacking: NodeSet::default(),
                 lacked_at: Duration::ZERO,
+                failed: NodeSet::default(),
             }
         });
     }
@@ -332,6 +349,7 @@ impl Fetcher {
         source.window.add_arrival(now, period, size);
         source.measure_reply(now, &id);
         self.unresponsive.remove(peer);
+        self.failed.remove(peer);
         self.mean_size = (15 * self.mean_size + size.min(2 * Batch::FULL_SIZE)) / 16;
         let offer = self.batches.get(&id).and_then(|batch| batch.offer);
         self.end_request(context, peers, peer, &id).is_some()
@@ -348,6 +366,7 @@ impl Fetcher {
         id: BatchId,
     ) {
         self.unresponsive.remove(peer);
+        self.failed.remove(peer);
         if self.end_request(context, peers, peer, &id).is_none() {
             return;
         }
@@ -545,6 +564,8 @@ impl Fetcher {
         }
         for (peer, id) in expired {
             self.unresponsive.insert(peer);
+            self.failed.insert(peer);
+            (self.batches.entry(id)).and_modify(|batch| _ = batch.failed.insert(peer));
             let request = self.end_request(context, peers, peer, &id);
             let requests = &mut self.sources.entry(peer).or_default().expired_requests;
             requests.extend(request);

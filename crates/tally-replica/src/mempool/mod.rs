@@ -568,6 +568,11 @@ impl Mempool {
         live_holders.is_empty() && !self.contains(id) && !self.availability.is_ordered(id)
     }
 
+    /// Returns whether batch `id` is being stored, or only waits for its turn at a `live` holder.
+    pub fn is_arriving(&self, id: &BatchId, live: NodeSet) -> bool {
+        self.contains(id) || self.fetcher.is_arriving(id, live)
+    }
+
     /// Returns whether the synced batch `id` is ahead of its turn. Verifying it before it is ordered
     /// would delay the batches that the other nodes work on.
     pub fn take_expedited(&mut self, id: &BatchId) -> bool {

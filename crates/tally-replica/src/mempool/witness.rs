@@ -173,6 +173,12 @@ impl Mempool {
         sender: NodeId,
         batches: &[ReadmittedBatch],
     ) {
+        // The message about the sender's last admission needs time to arrive.
+        let readmission_period = view.readmission_period * 11 / 10;
+        let view = &CloseView {
+            readmission_period,
+            ..*view
+        };
         for batch in batches.iter().take(ReadmittedBatch::MAX_COUNT) {
             let id = batch.get_id(sender);
             if self.availability.is_settled(&id) || self.availability.is_timely(view, &id) {

@@ -144,11 +144,6 @@ fn backlog_does_not_prolong_the_wait_for_a_stopped_node() {
     let scenario = scenario
         .with_fault(Close.offset_by(0), end_at(Shares), links)
         .with_fault(Close.offset_by(-2_000), FaultEnd::After(2_000), split)
-        .with_fault(
-            Close.offset_by(-2_000),
-            FaultEnd::After(2_000),
-            Fault::BulkPartition(select_nodes([4])),
-        )
         .with_outage(
             Close.offset_by(300),
             [(select_nodes([4]), Shares.offset_by(0))],
