@@ -185,7 +185,8 @@ fn only_a_valid_certificate_admits_a_submission_after_the_deadline() {
 #[test]
 fn only_a_valid_certificate_makes_a_peer_store_a_batch_after_the_expiry() {
     let end_ms = GRACE_MS as i64 + READMISSION_PERIOD.as_millis() as i64;
-    for (offset_ms, is_open) in [(5_000, true), (end_ms, false)] {
+    // Peers allow one quiet period for the message about the last admission.
+    for (offset_ms, is_open) in [(5_000, true), (end_ms, true), (end_ms + 2_000, false)] {
         let mut entry = EntryNode::start_at(offset_ms);
         let submission = entry.create_submission(0);
         let valid = entry.certify_arrival(&submission, 7);
@@ -204,7 +205,10 @@ fn only_a_valid_certificate_makes_a_peer_store_a_batch_after_the_expiry() {
             entry.node.receive(3, Message::Batch(batch.clone()));
             assert_eq!(entry.node.has_stored(batch.id()), expected);
         }
-        assert!(is_open || !entry.readmit(&submission, &valid));
+        let other = entry.create_submission(1);
+        let certificate = entry.certify_arrival(&other, 7);
+        entry.take_batches();
+        assert_eq!(entry.readmit(&other, &certificate), offset_ms < end_ms);
     }
 }
 
