@@ -30,8 +30,9 @@ at load averages of 50 to 130. They varied by about 15% between runs.
 | Adding three shards' totals | The coordinator | 2.7 | The same |
 | Creating the shares | | 4.2 | The same |
 | Weighting the totals for the check | | 1.6 | The same |
+| Clearing the lanes (`measure_clearing`) | | All on one thread | 0.24, of which 0.01 is serial |
 
-The change is that the ciphertexts' multiset hash is extended during bidding, after every 32,768 bids. It costs the same there, about 1 µs a bid.
+The first change is that the ciphertexts' multiset hash is extended during bidding, after every 32,768 bids. It costs the same there, about 1 µs a bid.
 A primary also combines 17 chunks, which is 2.5 s by extrapolation from [Thursday](one-exchange-decryption.md).
 
 **What stands in the way.** The coordinator's machine needs about 12 s of CPU time, and receives 170 MB from the other two. The reference machines ran such jobs three times
@@ -53,6 +54,15 @@ slower than this host, which gives 4.5 s on 8 vCPUs. With 1.3 s until the bids s
 | The coordinator's plan | 563 MB, encoded in 0.1 to 0.8 s |
 
 The guess was that the serial pass missed the cache. In the profile most of it was the kernel zeroing new pages.
+
+**A slow firm lost its conclusion.** A certified round stayed open for 3 s, and these jobs take about 10. A coordinator that was cut off had to fetch the plan and audit the whole
+archive. A replica now waits for that job. `slow_machine_finishes_its_plan_after_the_checkpoint` failed before, for a coordinator and for a shard.
+
+**On real nodes.** Four nodes with three shards ran a week of 90,000 bids on 30,000 decrypted lanes. They shared three vCPUs at a load average of 90, so the times say little.
+From the close to 18 s after its result, one node's four replica threads had 18,597 steps, of which one took over 32 ms and none over 64. Before the close, 13 of 49,894 took over 64 ms,
+and their cause is not known. Starting and ending the search takes that thread 23 ms, now that a copy of a lane shares its plaintext. A dropped draft is wiped in a job.
+
+**Can the checks fail?** With a certified summary that does not replace a forged draft, and with drafts that count as complete, `malicious_machines_change_no_total` fails each time.
 
 **The plan is still one record.** A node reads all of it for each document of an ended round that it has not cached, and adds up the answers again for the standings,
 the totals and the public archive. Storing the declarations in a file of their own, with their sums, would end both.

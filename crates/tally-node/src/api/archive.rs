@@ -73,9 +73,14 @@ impl Archive {
             };
             (piece, size)
         };
+        // The checkpoint binds the declarations, which can have hundreds of megabytes.
+        let plan = ArchivePlan {
+            declarations: None,
+            ..ArchivePlan::clone(&source.plan)
+        };
         Self {
             pieces: pieces.into_iter().map(attach_size).collect(),
-            etag: create_etag(&encode(&(name, &source.plan, &source.checkpoint))),
+            etag: create_etag(&encode(&(name, &plan, &source.checkpoint))),
             source,
         }
     }

@@ -41,7 +41,8 @@ fn sort_locations(outcomes: &OutcomeList, bids: &FoldedBids) -> Vec<BidLocation>
 
 /// Splits `list` into the contents of consecutive [`ClaimPart`]s.
 fn split_list<T>(mut list: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
-    let take_part = move || Vec::from_iter(list.by_ref().take(ClaimPart::MAX_LENGTH));
+    let take_part =
+        move || Vec::from_iter(list.by_ref().take(ClaimPart::LIST_SIZE / size_of::<T>()));
     std::iter::repeat_with(take_part).take_while(|part| !part.is_empty())
 }
 

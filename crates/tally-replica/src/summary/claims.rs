@@ -31,8 +31,8 @@ pub(crate) enum ClaimPart {
 }
 
 impl ClaimPart {
-    /// The most elements of one part, which then has 3.5 MB of answers.
-    pub const MAX_LENGTH: usize = 49_152;
+    /// The size in bytes of the elements of a full part. A summary then holds 44,000,000 declared bids.
+    pub const LIST_SIZE: usize = 3_538_944;
 
     fn get_id_sum(&self) -> Option<ItemId> {
         match self {

@@ -153,7 +153,7 @@ fn measure_claim_summaries() {
             )
         };
         let mut parts = vec![ClaimPart::IdSum(sum_bid_ids([]))];
-        for slots in slots.chunks(ClaimPart::MAX_LENGTH) {
+        for slots in slots.chunks(49_152) {
             parts.push(ClaimPart::Bids(slots.to_vec()));
             parts.push(ClaimPart::Answers(slots.iter().map(add_answer).collect()));
         }
