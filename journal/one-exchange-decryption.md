@@ -131,7 +131,8 @@ A throwaway test marked as many as the rule allows, and ran the search on one th
 | Thursday with nine bids in ten saying no, honest; marked | 0; 239 | 0; **124**, with one seed |
 
 The last is about 9 s on 21 machines with 2 vCPUs, and padded units make such rounds ordinary. Walks miss a share of their targets on each level, and the lane's
-unexplained bids let them climb to the largest. A node now decodes the unsolved elements itself once each of its workers has finished two jobs of walks. An honest Thursday
+unexplained bids let them climb to the largest. A node now decodes the unsolved elements itself once each of its workers has finished two jobs of walks. Four jobs and the
+retry then solved those 239 elements in 0.18 s with each seed, of which the retry took 3 ms. An honest Thursday
 needs under one job a worker, so it pays nothing. Doing so for every report would have put that work on every node's path to the result.
 
 **The API kept serving the check after the share sets had arrived,** until the round ended. With four real nodes, one down and one paused from its result for 25 s, the archive had

@@ -60,7 +60,7 @@ archive. A replica now waits for that job. `slow_machine_finishes_its_plan_after
 
 **On real nodes.** Four nodes with three shards ran a week of 90,000 bids on 30,000 decrypted lanes. They shared three vCPUs at a load average of 90, so the times say little.
 From the close to 18 s after its result, one node's four replica threads had 18,597 steps, of which one took over 32 ms and none over 64. Before the close, 13 of 49,894 took over 64 ms,
-and their cause is not known. Starting and ending the search takes that thread 23 ms, now that a copy of a lane shares its plaintext. A dropped draft is wiped in a job.
+and their cause is not known. The node also reported a stall of its API then, so the host probably starved all threads. Starting and ending the search takes that thread 23 ms, now that a copy of a lane shares its plaintext. A dropped draft is wiped in a job.
 
 **Can the checks fail?** With a certified summary that does not replace a forged draft, and with drafts that count as complete, `malicious_machines_change_no_total` fails each time.
 
