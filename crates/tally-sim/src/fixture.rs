@@ -105,6 +105,11 @@ pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Times
         min_price: Price(100_000),
         price_step: Price(1_000),
         demand: 2 + index % 3,
+        max_units: if index % 3 < 2 {
+            plan.max_units
+        } else {
+            Default::default()
+        },
         ..Lane::default()
     });
     let carriers = (0..plan.carrier_count).map(|index| Carrier {

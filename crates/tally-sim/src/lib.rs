@@ -70,9 +70,9 @@ fn catch_panic(run: impl FnOnce() -> Result<Report, Violation>) -> Result<Report
 /// Runs `scenario`, which was generated from its seed. The error says how to reproduce the failure.
 pub fn run_generated(scenario: &Scenario) -> Result<Report, String> {
     scenario.run().map_err(|violation| {
-        let (seed, shard_count) = (scenario.seed, scenario.rounds[0].shard_count);
+        let (seed, RoundPlan { shard_count, max_units, .. }) = (scenario.seed, &scenario.rounds[0]);
         let options =
-            format!("--first-seed {seed} --count 1 --shards {shard_count} --log tally=info");
+            format!("--first-seed {seed} --count 1 --shards {shard_count} --max-units {max_units} --log tally=info");
         format!(
             "seed {seed}: {violation}\n  reproduce: cargo run --release -p tally-sim -- {options}"
         )

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 
-use tally_protocol::{Digest, Manifest};
+use tally_protocol::{Digest, Manifest, MaxUnits};
 use tally_sim::{Report, Scenario, run_generated};
 use tracing_subscriber::EnvFilter;
 
@@ -51,6 +51,14 @@ struct Arguments {
     /// The number of shards, or a range to draw it from, such as `1-4`.
     #[arg(long, default_value = "1", value_parser = parse_shard_counts)]
     shards: RangeInclusive<NonZero<u8>>,
+    /// The `max_units` of two in three lanes.
+    #[arg(long, default_value = "1", value_parser = parse_max_units)]
+    max_units: MaxUnits,
+}
+
+fn parse_max_units(text: &str) -> Result<MaxUnits, String> {
+    (text.parse().ok().and_then(MaxUnits::new))
+        .ok_or_else(|| format!("expected a number from 1 to {}", MaxUnits::LIMIT))
 }
 
 fn parse_shard_counts(text: &str) -> Result<RangeInclusive<NonZero<u8>>, String> {
@@ -76,8 +84,10 @@ fn main() -> ExitCode {
         minimize,
         print_digests,
         shards,
+        max_units,
     } = Arguments::parse();
-    let generate_scenario = |seed| Scenario::generate_with_shards(seed, &shards);
+    let generate_scenario =
+        |seed| Scenario::generate_with_shards(seed, &shards).with_max_units(max_units);
     let describe_seed = |seed| format!("{:?}", generate_scenario(seed));
     let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
     if let Some(text) = filter {

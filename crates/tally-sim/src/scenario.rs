@@ -3,7 +3,7 @@
 use std::num::NonZeroU8;
 use std::ops::RangeInclusive;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{MaxUnits, NodeId, NodeSet};
 use tally_replica::Directory;
 
 use crate::MaliciousBehaviour;
@@ -71,6 +71,8 @@ pub struct RoundPlan {
     pub outage_hold_ms: u64,
     /// The manifest's `shard_count`.
     pub shard_count: NonZeroU8,
+    /// The `max_units` of two in three lanes. A carrier offers one unit, and pads its bid with the others.
+    pub max_units: MaxUnits,
     /// The size of the roster.
     pub carrier_count: u32,
     /// The number of lanes, at least 3. The last one gets too few bids to be decrypted.
@@ -104,6 +106,7 @@ impl Default for RoundPlan {
             claim_period_ms: 4_000,
             outage_hold_ms: 0,
             shard_count: NonZeroU8::MIN,
+            max_units: MaxUnits::ONE,
             carrier_count: 6,
             lane_count: 3,
             has_late_bids: true,
@@ -390,6 +393,15 @@ impl Scenario {
             fault,
             machine: Some(machine),
         });
+        self
+    }
+
+    /// Sets [`RoundPlan::max_units`] of every round.
+    #[must_use]
+    pub fn with_max_units(mut self, max_units: MaxUnits) -> Self {
+        self.rounds
+            .iter_mut()
+            .for_each(|plan| plan.max_units = max_units);
         self
     }
 

@@ -128,9 +128,13 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
         "lane_count": manifest.lanes.len(),
         "file": name,
     });
+    let columns = match manifest.find_max_units().is_one() {
+        true => "price column",
+        false => "units and price columns, with a row for each price of a lane",
+    };
     output.print_result(&value, || {
         format!(
-            "Wrote the {} lanes of {} to {name}.\n{}\n{}\nFill in the price column, then run `tally carrier submit {name}`.",
+            "Wrote the {} lanes of {} to {name}.\n{}\n{}\nFill in the {columns}, then run `tally carrier submit {name}`.",
             manifest.lanes.len(),
             session.describe_round(),
             manifest.describe_disclosure(),

@@ -58,7 +58,13 @@ impl RoundRecord {
             let get_step = |carrier: &CarrierIndex| {
                 self.find_counted_bid(carrier.0, award.lane)?.secret.step()
             };
+            // The offered unit is the first of a bid, and its answer has that unit's `R`.
+            let is_offered = |(carrier, answer): &&(CarrierIndex, [[u8; 32]; 2])| {
+                let bid = self.find_counted_bid(carrier.0, award.lane);
+                bid.is_some_and(|bid| bid.item.bytes.starts_with(&answer[0]))
+            };
             let mut expected: Vec<_> = (declarations.lanes[index].declarers.iter())
+                .filter(is_offered)
                 .map(|(carrier, _)| *carrier)
                 .filter(|carrier| get_step(carrier).is_some_and(|step| Some(step) <= clearing_step))
                 .collect();
@@ -80,7 +86,10 @@ impl RoundRecord {
         }
 
         for standing in ranking.list_standings() {
-            let (carrier, lane_count) = (standing.carrier, standing.lanes.len());
+            let lanes = standing
+                .lanes
+                .chunk_by(|left, right| left.lane == right.lane);
+            let (carrier, lane_count) = (standing.carrier, lanes.count());
             let mut notices = publication.notices.iter();
             let received = CarrierAwards {
                 notice: notices

@@ -71,7 +71,7 @@ impl RoundRecord {
                 bid_count += 1;
             }
             EncodedTotal {
-                bid_count,
+                bid_count: round.manifest().count_units(lane, bid_count),
                 ciphertext: total.to_bytes(),
             }
         };

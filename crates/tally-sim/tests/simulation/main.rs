@@ -24,6 +24,7 @@ mod rounds;
 mod seeds;
 mod shards;
 mod timely_bids;
+mod units;
 mod verdicts;
 mod withdrawals;
 
