@@ -232,7 +232,7 @@ impl Node {
         let builder = std::thread::Builder::new().name("replica".to_owned());
         let thread = if let Some(log) = control {
             let configured = (setup.placement.clone(), granted_round);
-            let planner = Planner::new(&firm, key.clone(), configured, log.transport.clone());
+            let planner = Planner::new(&firm, key.clone(), configured, &log);
             let (planner, inbox) = (
                 planner.run(messages, slots.0.required_count.subscribe()),
                 firm.inbox.clone(),

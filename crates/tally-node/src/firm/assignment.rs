@@ -1,13 +1,17 @@
 //! Decides when a firm's shards may change machines, and stores that decision.
 //!
 //! Two replicas with one shard key would sign conflicting votes. So the assignment under which a round's
-//! keys are handed out is synced first, and stays until that round is over.
+//! keys are handed out is synced first, and stays until that round is over. A shard that moves restores its
+//! ended rounds from other firms, so enough of those must keep theirs meanwhile.
 
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Committee, Machine, Manifest, Placement, Placements, RoundId};
+use tally_protocol::{
+    Committee, Machine, Manifest, NodeId, Placement, Placements, RoundId, ShardIndex,
+};
 
 use crate::config::NodeConfig;
 use crate::storage::replace_file;
@@ -25,11 +29,53 @@ pub(super) struct KeyState {
     pub is_identity: bool,
 }
 
-/// Returns the placement to publish, with sequence number 0. `known` is the firm's latest one.
+/// Whether a firm's shards can supply their ended rounds to other firms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum MoveState {
+    /// They can, and are where the configuration puts them.
+    Settled,
+    /// They can, and will move.
+    Waiting,
+    /// They have moved, or lack a part for another reason.
+    Restoring,
+}
+
+/// Returns how many of `peers` will keep serving their ended rounds if `node` moves its shards now. Of
+/// the firms that wait, those with lower numbers go first.
+pub(super) fn count_remaining(
+    node: NodeId,
+    peers: impl Iterator<Item = (NodeId, MoveState)>,
+) -> usize {
+    let remains = |&(peer, state): &(NodeId, MoveState)| {
+        state == MoveState::Settled || state == MoveState::Waiting && peer > node
+    };
+    peers.filter(remains).count()
+}
+
+/// Returns whether any shard is on another machine in `second` than in `first`.
+pub(super) fn moves_shard(first: Option<&Placement>, second: &Placement) -> bool {
+    (0..Manifest::MAX_SHARDS).map(ShardIndex).any(|shard| {
+        let get_key = |placement: &Placement| {
+            placement
+                .get_machine(shard)
+                .map(|machine| machine.public_key)
+        };
+        first.and_then(get_key) != get_key(second)
+    })
+}
+
+/// Returns whether `placement` is that of a round whose shards sign with the identity.
+pub(super) fn is_temporary(placement: &Placement) -> bool {
+    placement.shard_machines == [0; Manifest::MAX_SHARDS as usize]
+}
+
+/// Returns the placement to publish, with sequence number 0. `known` is the firm's latest one, and
+/// `can_restore` says whether a shard that moved now would get its ended rounds.
 pub(super) fn select_placement(
     known: Option<&Placement>,
     configured: &Placement,
     keys: KeyState,
+    can_restore: bool,
 ) -> Placement {
     if keys.is_identity && !configured.machines.is_empty() {
         return Placement {
@@ -39,7 +85,9 @@ pub(super) fn select_placement(
     }
     // The key directory may be older than the grant, but no key leaves without a published placement.
     let is_pinned = keys.is_granted || keys.may_exist && known.is_some();
-    if keys.is_identity || !is_pinned {
+    let can_move =
+        can_restore || known.is_some_and(is_temporary) || !moves_shard(known, configured);
+    if keys.is_identity || !is_pinned && can_move {
         return configured.clone();
     }
     let known = known.cloned().unwrap_or_default();
@@ -139,12 +187,34 @@ mod tests {
                 may_exist,
                 is_identity: false,
             };
-            assert_eq!(select_placement(Some(&known), &configured, keys), expected);
-            let first = select_placement(None, &configured, keys);
+            assert_eq!(
+                select_placement(Some(&known), &configured, keys, true),
+                expected
+            );
+            let first = select_placement(None, &configured, keys, true);
             assert_eq!(first.machines.is_empty(), is_granted);
         }
-        let between_rounds = select_placement(Some(&known), &configured, KeyState::default());
-        assert_eq!(between_rounds, configured);
+        let select_between_rounds = |can_restore| {
+            select_placement(Some(&known), &configured, KeyState::default(), can_restore)
+        };
+        assert_eq!(select_between_rounds(true), configured);
+        assert_eq!(select_between_rounds(false), expected);
+    }
+
+    #[test]
+    fn blocking_minority_stays_when_all_firms_wait_to_move() {
+        let count_movers = |restoring_count| {
+            let get_state = |peer| match peer <= restoring_count {
+                true => (NodeId(peer), MoveState::Restoring),
+                false => (NodeId(peer), MoveState::Waiting),
+            };
+            let list_peers = |node| (1..=21).filter(move |peer| *peer != node).map(get_state);
+            let waiting = restoring_count + 1..=21;
+            waiting
+                .filter(|node| count_remaining(NodeId(*node), list_peers(*node)) >= 8)
+                .count()
+        };
+        assert_eq!([0, 7, 13].map(count_movers), [13, 6, 0]);
     }
 
     #[test]
@@ -156,7 +226,7 @@ mod tests {
             is_identity: true,
         };
         for configured in [known.clone(), Placement::default()] {
-            let selected = select_placement(Some(&known), &configured, keys);
+            let selected = select_placement(Some(&known), &configured, keys, true);
             let mut shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
             assert!(shards.all(|shard| selected.get_machine(shard).is_none()));
         }

@@ -2,31 +2,42 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{NodeId, NodeSet, Placement, RoundId, SignedPlacement, SigningKey};
+use tally_protocol::{
+    NodeId, NodeSet, Placement, RoundId, ShardIndex, SignedPlacement, SigningKey,
+};
 use tally_replica::{ControlReport, Envelope, Message};
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-use super::assignment::{KeyState, select_placement, write_plan_file};
+use super::assignment::{
+    KeyState, MoveState, count_remaining, is_temporary, moves_shard, select_placement,
+    write_plan_file,
+};
 use super::{Firm, Plan};
+use crate::backfill::Inventory;
 use crate::clock::get_wall_time;
+use crate::host::Log;
 use crate::network::run_blocking;
 use crate::transport::Transport;
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a peer's [`MoveState`] counts.
+const STATE_LIFETIME: Duration = Duration::from_secs(3);
+/// The time that the shards have to report what they lack after a move.
+const INSPECTION_TIME: Duration = Duration::from_secs(10);
 /// The messages of one peer that are handled in each interval.
 const MAX_MESSAGE_COUNT: u32 = 4;
 
 /// The content of a [`Message::Placements`].
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Gossip {
-    /// The sequence number of each node's placement that the sender has, or 0.
-    Sequences(Vec<u64>),
+    /// The sequence number of each node's placement that the sender has, or 0; and its own state.
+    Sequences(Vec<u64>, MoveState),
     /// All of the sender's placements, for a peer that lacks one.
     Placements(Vec<u8>),
 }
@@ -36,6 +47,9 @@ pub(crate) struct Planner {
     identity: SigningKey,
     configured: Placement,
     transport: Transport,
+    inventory: Arc<Inventory>,
+    moved_at: Option<Instant>,
+    peer_states: BTreeMap<NodeId, (MoveState, Instant)>,
     plan: Plan,
     granted_round: Option<RoundId>,
     /// The peers that know no later placement of this firm than this node does.
@@ -48,14 +62,17 @@ impl Planner {
         firm: &Arc<Firm>,
         identity: SigningKey,
         (configured, granted_round): (Placement, Option<RoundId>),
-        transport: Transport,
+        log: &Log,
     ) -> Self {
         Self {
             plan: Plan::clone(&firm.get_plan()),
             firm: firm.clone(),
             identity,
             configured,
-            transport,
+            transport: log.transport.clone(),
+            inventory: log.inventory.clone(),
+            moved_at: None,
+            peer_states: BTreeMap::new(),
             granted_round,
             confirming_peers: NodeSet::default(),
             message_counts: BTreeMap::new(),
@@ -93,6 +110,39 @@ impl Planner {
         signed.map_or(0, |signed| signed.placement.sequence)
     }
 
+    fn get_own_placement(&self) -> Option<&Placement> {
+        let signed = self.plan.placements.get_signed(&self.firm.process_key);
+        signed.map(|signed| &signed.placement)
+    }
+
+    fn get_move_state(&self) -> MoveState {
+        let known = self.get_own_placement();
+        if self
+            .moved_at
+            .is_some_and(|time| time.elapsed() < INSPECTION_TIME)
+            || known.is_some_and(is_temporary)
+            || self.inventory.find_pending_shard().is_some()
+        {
+            MoveState::Restoring
+        } else if moves_shard(known, &self.configured) {
+            MoveState::Waiting
+        } else {
+            MoveState::Settled
+        }
+    }
+
+    /// Returns whether a shard that moved now has no ended round, or an honest firm to restore it from.
+    fn can_restore(&self) -> bool {
+        let fresh =
+            (self.peer_states.iter()).filter(|(_, (_, time))| time.elapsed() < STATE_LIFETIME);
+        let remaining_count = count_remaining(
+            self.firm.node,
+            fresh.map(|(peer, (state, _))| (*peer, *state)),
+        );
+        remaining_count >= self.firm.committee.blocking_minority()
+            || self.granted_round.is_none() && !self.inventory.has_rounds_with_shard(ShardIndex(0))
+    }
+
     fn send_gossip(&self, peers: NodeSet, gossip: &Gossip) {
         let envelope = Envelope {
             round: self.firm.control_report.borrow().round_id(),
@@ -104,7 +154,7 @@ impl Planner {
     fn announce_sequences(&self) {
         let nodes = self.firm.committee.nodes();
         let sequences = nodes.iter().map(|node| self.get_sequence(node)).collect();
-        self.send_gossip(nodes, &Gossip::Sequences(sequences));
+        self.send_gossip(nodes, &Gossip::Sequences(sequences, self.get_move_state()));
     }
 
     fn handle_message(&mut self, peer: NodeId, bytes: &[u8]) {
@@ -114,7 +164,8 @@ impl Planner {
             return;
         }
         match decode_versioned(bytes) {
-            Ok(Gossip::Sequences(sequences)) => {
+            Ok(Gossip::Sequences(sequences, state)) => {
+                self.peer_states.insert(peer, (state, Instant::now()));
                 let mut is_behind = false;
                 for (node, sequence) in self.firm.committee.nodes().iter().zip(sequences) {
                     is_behind |= sequence < self.get_sequence(node);
@@ -139,12 +190,16 @@ impl Planner {
 
     /// Signs a new placement if the configuration or the round requires one, and returns whether it did.
     fn update_placement(&mut self, keys: KeyState) -> Result<bool> {
-        let signed = self.plan.placements.get_signed(&self.identity.public_key());
-        let known = signed.map(|signed| &signed.placement);
-        let mut selected = select_placement(known, &self.configured, keys);
+        let known = self.get_own_placement();
+        // Most calls change nothing, and must not read the ended rounds.
+        let can_restore = moves_shard(known, &self.configured) && self.can_restore();
+        let mut selected = select_placement(known, &self.configured, keys, can_restore);
         selected.sequence = self.get_sequence(self.firm.node);
         if selected == known.cloned().unwrap_or_default() {
             return Ok(false);
+        }
+        if moves_shard(known, &selected) {
+            self.moved_at = Some(Instant::now());
         }
         // The time also exceeds the number of a placement that no reachable node has any more.
         selected.sequence = selected.sequence.saturating_add(1).max(get_wall_time().0);

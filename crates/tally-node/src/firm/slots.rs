@@ -11,6 +11,7 @@ use tally_protocol::ShardIndex;
 use tally_protocol::api::{Alarm, AlarmKind};
 use tokio::sync::watch;
 
+use super::assignment::is_temporary;
 use crate::backfill::Inventory;
 use crate::host::{Host, Log, Resources};
 use crate::network::run_blocking;
@@ -145,7 +146,10 @@ impl Slots {
             shard,
         )?);
         let period = firm.get_retention_period();
-        let is_permanent = !firm.is_coordinator() || config.get_machine_number(shard) == 1;
+        let plan = firm.get_plan();
+        let own = plan.placements.get_signed(&firm.process_key);
+        let is_permanent = !own.is_some_and(|signed| is_temporary(&signed.placement))
+            || config.get_machine_number(shard) == 1;
         let inventory = Inventory::for_shard(storage.clone(), firm.committee.clone(), period);
         let inventory = Arc::new(inventory.with_restoration(is_permanent));
         let peer_thread = PeerThread::start()?;

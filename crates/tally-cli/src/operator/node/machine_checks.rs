@@ -43,7 +43,8 @@ fn check_machine(machine: &MachineReport, threshold: usize, expected_bytes: u64)
     let (severity, state) = match available_bytes {
         _ if machine.number.is_none() => (
             Severity::Warning,
-            "it is not in the placement until this round ends".to_owned(),
+            "it joins the placement between rounds, once enough other firms are not moving shards"
+                .to_owned(),
         ),
         _ if machine.is_catching_up() => (Severity::Warning, "it is catching up".to_owned()),
         None => (Severity::Warning, "its free space is unknown".to_owned()),

@@ -16,8 +16,8 @@ use tally_protocol::{
 use tally_testnet::local::reserve_ports;
 
 use super::fixture::*;
-use super::{HOUR, SECOND};
-use crate::committee::{TIMEOUT, create_key, wait_until};
+use super::{HOUR, SECOND, audit_archives};
+use crate::committee::{BIDDING_PERIOD, EXCHANGE, TIMEOUT, create_key, wait_until};
 use crate::rounds::{create_manifest, propose_motion};
 
 const COORDINATOR: Process = (0, false);
@@ -70,11 +70,8 @@ async fn open_round(network: &Network, id: RoundId) -> Arc<VerifiedRound> {
         round: id,
         motion: Motion::Open(Arc::new(manifest)),
     };
-    let signed = tally_protocol::SignedProposal::new(
-        client.committee(),
-        &create_key(crate::committee::EXCHANGE),
-        proposal,
-    );
+    let signed =
+        tally_protocol::SignedProposal::new(client.committee(), &create_key(EXCHANGE), proposal);
     wait_until(async || client.propose(&signed).await.is_ok()).await;
     client.wait_for_round(id, TIMEOUT).await.unwrap()
 }
@@ -275,4 +272,35 @@ async fn firm_that_missed_the_key_generation_runs_every_shard_on_its_coordinator
     network.wait_until_ready(MACHINE).await;
     assert!(list_running_shards(&mut network, MACHINE).await.is_empty());
     check_stored_keys(&mut network, &round, &[]);
+}
+
+#[tokio::test]
+async fn ended_round_survives_when_every_firm_moves_its_shards_at_its_end() {
+    let mut network = Network::start().await;
+    network.open_round(BIDDING_PERIOD, SECOND).await;
+    for index in 0..4 {
+        network.stop_process((index, false));
+        network.get_config((index, false)).shard_machines = vec![2, 1, 2];
+        network.start_process((index, false));
+        network.wait_until_ready((index, false)).await;
+    }
+    let client = Client::new(network.nodes.committee.clone()).unwrap();
+    wait_until(async || {
+        let placements = client.get_placements(NodeId(1)).await;
+        let tables = placements
+            .iter()
+            .map(|signed| &signed.placement.shard_machines);
+        tables.filter(|table| **table == [1, 0, 1]).count() == 4
+    })
+    .await;
+    let exchange = create_key(EXCHANGE);
+    for index in 0..4 {
+        let download = async || {
+            network
+                .get_signed((index, false), "archive/full", &exchange)
+                .await
+        };
+        wait_until(async || download().await.is_ok()).await;
+        audit_archives(&network, index).await;
+    }
 }
