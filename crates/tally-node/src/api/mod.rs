@@ -16,6 +16,7 @@ mod representation;
 mod requests;
 mod routing;
 mod shard_archives;
+mod shard_batches;
 mod shard_requests;
 mod shard_updates;
 mod sources;

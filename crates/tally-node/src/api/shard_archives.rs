@@ -1,17 +1,15 @@
 //! Joins the shards' parts of a round's archive to the coordinator's.
 
-use std::collections::HashMap;
-use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::future::try_join_all;
 use tally_protocol::{CertifiedRound, ItemKind, RoundId, ShardIndex};
-use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
-use tokio::runtime::Handle;
+use tally_replica::{AcceptedItems, ArchivePlan};
 
 use super::Api;
 use super::archive::Batches;
+use super::shard_batches::{MergedBatches, RemoteBatches, Source};
 use super::shard_requests::ShardQuery;
 use super::sources::create_unavailable_error;
 use crate::http::HttpResult;
@@ -19,7 +17,7 @@ use crate::inbox::Priority;
 use crate::network::run_blocking;
 use crate::shards::Slot;
 
-/// With [`Batch::MAX_ITEMS`] flags each, a page of this many batches has under 9 MB.
+/// With [`MAX_ITEMS`](tally_replica::Batch::MAX_ITEMS) flags each, a page of this many batches has under 9 MB.
 const PAGE_LENGTH: usize = 8192;
 
 /// A shard's part of an archive.
@@ -41,75 +39,6 @@ impl ShardArchive {
         let batches = self.plan.bids.iter().chain(claims).skip(start as usize);
         (self.is_final || !has_claims)
             .then(|| PlanPage(batches.take(PAGE_LENGTH).cloned().collect()))
-    }
-}
-
-/// The batches of a shard on a further machine. Its reads block.
-struct RemoteBatches {
-    api: Weak<Api>,
-    runtime: Handle,
-    shard: ShardIndex,
-    round: RoundId,
-}
-
-impl RemoteBatches {
-    fn ask_shard<T: BorshDeserialize + Send + 'static>(&self, query: ShardQuery) -> Option<T> {
-        let (api, shard) = (self.api.upgrade()?, self.shard);
-        // A shutdown of the runtime cancels the task, and so ends the wait.
-        let task = (self.runtime).spawn(async move { api.ask_shard(shard, query).await });
-        let result = self.runtime.block_on(task).ok()?;
-        (result.inspect_err(|error| tracing::info!(error = error.0.message, "cannot read a batch")))
-            .ok()
-    }
-}
-
-impl BatchSource for RemoteBatches {
-    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        let bytes: Vec<u8> = self.ask_shard(ShardQuery::Batch(self.round, *id))?;
-        let batch = Batch::parse(bytes.into()).ok()?;
-        (batch.id() == *id).then(|| Arc::new(batch))
-    }
-
-    fn read_ranges(&self, ranges: &[(BatchId, Range<usize>)]) -> Option<Vec<u8>> {
-        self.ask_shard(ShardQuery::Ranges(self.round, ranges.to_vec()))
-    }
-}
-
-/// The batches of all logs of a round.
-struct MergedBatches {
-    /// The coordinator's, and then each shard's.
-    sources: Vec<Batches>,
-    /// The index in `sources` of each batch of submissions.
-    source_indices: HashMap<BatchId, usize>,
-}
-
-impl MergedBatches {
-    fn get_source_index(&self, id: &BatchId) -> usize {
-        self.source_indices.get(id).copied().unwrap_or(0)
-    }
-}
-
-impl BatchSource for MergedBatches {
-    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        self.sources[self.get_source_index(id)].read_batch(id)
-    }
-
-    /// Asks each source once.
-    fn read_ranges(&self, ranges: &[(BatchId, Range<usize>)]) -> Option<Vec<u8>> {
-        let mut requests = vec![Vec::new(); self.sources.len()];
-        for range in ranges {
-            requests[self.get_source_index(&range.0)].push(range.clone());
-        }
-        let read_source = |(source, ranges): (&Batches, Vec<_>)| match ranges.is_empty() {
-            true => Some(Vec::new()),
-            false => source.read_ranges(&ranges),
-        };
-        let replies = self.sources.iter().zip(requests).map(read_source);
-        let replies: Vec<_> = replies.collect::<Option<_>>()?;
-        let mut unread = Vec::from_iter(replies.iter().map(Vec::as_slice));
-        let parts = (ranges.iter())
-            .map(|(id, range)| unread[self.get_source_index(id)].split_off(..range.len()));
-        Some(parts.collect::<Option<Vec<_>>>()?.concat())
     }
 }
 
@@ -159,7 +88,7 @@ impl Api {
         self: &Arc<Self>,
         (round, has_claims): (RoundId, bool),
         shard: ShardIndex,
-    ) -> HttpResult<(Arc<ArchivePlan>, Batches)> {
+    ) -> HttpResult<(Arc<ArchivePlan>, Source)> {
         let mut items = Vec::new();
         loop {
             let query = ShardQuery::Plan {
@@ -174,19 +103,16 @@ impl Api {
                 break;
             }
         }
+        let source = match self.shards.get_slot(shard) {
+            Some(slot) => {
+                Source::Local(self.open_shard_archive(&slot, round).await?.batches.clone())
+            }
+            None => Source::Remote(RemoteBatches::new(self, round, shard)),
+        };
         let mut plan = ArchivePlan::default();
         (plan.bids, plan.claim_batches) =
             (items.into_iter()).partition(|(id, _)| id.kind == Some(ItemKind::Bid));
-        let batches = match self.shards.get_slot(shard) {
-            Some(slot) => self.open_shard_archive(&slot, round).await?.batches.clone(),
-            None => Arc::new(RemoteBatches {
-                api: Arc::downgrade(self),
-                runtime: Handle::current(),
-                shard,
-                round,
-            }),
-        };
-        Ok((Arc::new(plan), batches))
+        Ok((Arc::new(plan), source))
     }
 
     /// Returns the plan and the batches of the whole archive, given those of the coordinator.
@@ -203,15 +129,8 @@ impl Api {
         let fetch_plan = |index| self.fetch_shard_plan(scope, ShardIndex(index));
         let parts = try_join_all((0..round.manifest.shard_count.get()).map(fetch_plan)).await?;
         Ok(run_blocking(move || {
-            let (plans, sources): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
-            let source_indices = (plans.iter().zip(1..)).flat_map(|(plan, index)| {
-                let items = plan.bids.iter().chain(&plan.claim_batches);
-                items.map(move |(id, _)| (*id, index))
-            });
-            let merged: Batches = Arc::new(MergedBatches {
-                source_indices: source_indices.collect(),
-                sources: [vec![batches], sources].concat(),
-            });
+            let plans = Vec::from_iter(parts.iter().map(|(plan, _)| plan.clone()));
+            let merged: Batches = Arc::new(MergedBatches::new(batches, parts));
             (Arc::new(plan.with_shards(&plans)), merged)
         })
         .await)

@@ -12,6 +12,7 @@ use tally_replica::BatchId;
 
 use super::Api;
 use super::participation::count_bids;
+use super::shard_batches::read_leading_batches;
 use super::sources::create_unavailable_error;
 use crate::backfill::ShardUpdate;
 use crate::http::{HttpError, HttpResult};
@@ -28,8 +29,8 @@ pub(super) enum ShardQuery {
         start: u32,
         has_claims: bool,
     },
-    /// The bytes of a batch of the archive.
-    Batch(RoundId, BatchId),
+    /// The result of [`read_leading_batches`].
+    Batches(RoundId, Vec<BatchId>),
     /// The concatenated bytes.
     Ranges(RoundId, Vec<(BatchId, Range<usize>)>),
     /// A `ShardState`.
@@ -75,7 +76,7 @@ impl Api {
             let slot = self.get_shard_slot(shard)?;
             self.open_shard_archive(&slot, round).await
         };
-        let encode_part = |round, part: Option<Vec<u8>>| {
+        let require_part = |round, part: Option<Vec<u8>>| {
             part.ok_or_else(|| create_unavailable_error("archive", round))
         };
         let answer = async {
@@ -90,17 +91,17 @@ impl Api {
                 } => {
                     let archive = open_archive(round).await?;
                     let read = move || Some(encode(&archive.get_page(start, has_claims)?));
-                    encode_part(round, run_blocking(read).await)
+                    require_part(round, run_blocking(read).await)
                 }
-                ShardQuery::Batch(round, id) => {
+                ShardQuery::Batches(round, ids) => {
                     let archive = open_archive(round).await?;
-                    let read = move || Some(encode(&&archive.batches.read_batch(&id)?.bytes()[..]));
-                    encode_part(round, run_blocking(read).await)
+                    let read = move || encode(&read_leading_batches(&*archive.batches, &ids));
+                    Ok(run_blocking(read).await)
                 }
                 ShardQuery::Ranges(round, ranges) => {
                     let archive = open_archive(round).await?;
                     let read = move || Some(encode(&archive.batches.read_ranges(&ranges)?));
-                    encode_part(round, run_blocking(read).await)
+                    require_part(round, run_blocking(read).await)
                 }
                 ShardQuery::Update(update) => Ok(encode(&self.apply_update(shard, update).await?)),
             }
