@@ -19,6 +19,15 @@ pub struct AdminClient<'a> {
     http: reqwest::Client,
 }
 
+fn create_http_client() -> reqwest::Result<reqwest::Client> {
+    // reqwest needs a TLS provider even for cleartext. This fails only if there already is one.
+    let _ = tally_node::get_crypto_provider().install_default();
+    let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+    // An audit blocks the runtime, so a pool would miss that the node has closed an idle connection.
+    let builder = builder.pool_max_idle_per_host(0);
+    builder.timeout(Duration::from_secs(60)).build()
+}
+
 impl<'a> AdminClient<'a> {
     pub fn new(setup: &'a NodeSetup) -> anyhow::Result<Self> {
         let mut address = setup
@@ -32,13 +41,10 @@ impl<'a> AdminClient<'a> {
                 Ipv6Addr::LOCALHOST.into()
             });
         }
-        // reqwest needs a TLS provider even for cleartext. This fails only if there already is one.
-        let _ = tally_node::get_crypto_provider().install_default();
-        let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
         Ok(Self {
             setup,
             address,
-            http: builder.timeout(Duration::from_secs(60)).build()?,
+            http: create_http_client()?,
         })
     }
 
@@ -111,5 +117,32 @@ impl<'a> AdminClient<'a> {
         self.send_request(self.http.post(self.get_url("/commands")).body(body))
             .await
             .map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+
+    #[tokio::test]
+    async fn request_succeeds_after_the_node_closed_a_connection_while_the_runtime_was_blocked() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let (sender, streams) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().take(2).flatten() {
+                let mut lines = BufReader::new(&stream).lines();
+                lines.find(|line| line.as_ref().unwrap().is_empty());
+                (stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n")).unwrap();
+                sender.send(stream).unwrap();
+            }
+        });
+        let http = super::create_http_client().unwrap();
+        for _ in 0..2 {
+            assert_eq!(http.post(&url).send().await.unwrap().status(), 200);
+            // The connection returns to the pool, if there is one.
+            tokio::task::yield_now().await;
+            drop(streams.recv().unwrap());
+        }
     }
 }

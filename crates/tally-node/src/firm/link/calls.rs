@@ -13,7 +13,6 @@ use parking_lot::Mutex;
 use tally_protocol::RoundId;
 use tally_protocol::api::{ApiError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
@@ -109,10 +108,9 @@ impl Caller {
     }
 }
 
-/// Answers the calls on `stream`, each in a task of `runtime`, until it fails.
+/// Answers the calls on `stream`, each in a task of its own, until it fails.
 pub(super) async fn answer_calls(
     api: &Arc<Api>,
-    runtime: &Handle,
     stream: impl AsyncRead + AsyncWrite,
 ) -> Result<Infallible> {
     let (mut reader, mut writer) = tokio::io::split(stream);
@@ -121,7 +119,7 @@ pub(super) async fn answer_calls(
         loop {
             let (kind, mut bytes) = read_frame(&mut reader, MAX_FRAME_SIZE).await?;
             let (number, api, sender) = (bytes.try_get_u64_le()?, api.clone(), sender.clone());
-            runtime.spawn(async move {
+            tokio::spawn(async move {
                 let reply = match (kind, bytes.clone().try_get_u64_le()) {
                     (TIMINGS_FRAME, Ok(round)) => {
                         run_blocking(move || {
