@@ -42,4 +42,5 @@ with AVX-512, so an AVX2 machine will be several times slower. That is not measu
 
 Each key has a proof of possession. Without one, a malicious node could copy an honest node's key from an unordered batch. A replica finds its node number by its key, so the honest one would sign as the wrong node.
 
-A firm that is absent during key generation is listed with its identity, which only its coordinator's process has. `VerifiedRound::has_delegated_keys` says so.
+A firm that is absent during key generation is listed with its identity, which only its coordinator's process has. So it runs all of that round's shards there, which keeps it in every quorum, at one machine's
+capacity. To keep its machines too, it could sign the next round's delegation in advance, for any node to relay. That is not built: it needs a signature inside the record, and state that outlasts a round.
