@@ -163,6 +163,7 @@ test("a hold reaches an open page", async () => {
   for (const page of [carrier, visitor]) await waitForText(page, "holds the result until");
   await waitForText(visitor, "Bidding has closed, but the result is on hold after an outage.");
   assert.doesNotMatch(await visitor.locator("main").innerText(), /agreeing/);
+  await committee.run("exchange withdraw-lane LATE --round 2 --reason Grid");
   await committee.run("exchange release --round 2");
 });
 
@@ -189,4 +190,11 @@ test("an open page shows and exports the counts once the awards are posted", asy
   await committee.run("round awards --public --round 2 --output expected.csv");
   const { content } = await downloadFile(visitor, "Download awards as csv");
   assert.equal(content.toString(), committee.readFile("expected.csv").toString());
+});
+
+test("a lane that was withdrawn in the hold is not said to be withdrawn before the close", async () => {
+  await visitor.getByRole("button", { name: /^LATE / }).click();
+  const dialog = visitor.getByRole("dialog");
+  await waitForText(dialog, "The exchange withdrew the lane");
+  assert.doesNotMatch(await dialog.innerText(), /before the close/);
 });

@@ -76,7 +76,7 @@ after(async () => {
 });
 
 test("a bid goes to a machine that the page's committee file does not name", async () => {
-  await waitUntil("the page has the placements", () =>
+  await waitUntil("the page talks to its shard", () =>
     listCoordinatorUses(/submissions$/).includes(false),
   );
   await reviewPrice(page, "L0", "1100");
@@ -94,6 +94,30 @@ test("after a reload, the page connects to no coordinator", async () => {
     requestedUrls.some(({ pathname }) => pathname === "/v1/placements"),
   );
   assert.deepEqual(new Set(listCoordinatorUses(/^\/v1/)), new Set([false]));
+});
+
+test("a page that was sent no placements follows wrong_shard to the same firm", async (context) => {
+  let isWithheld = true;
+  const redirectedOrigins: string[] = [];
+  const laptop = await openPage(browser, `${committee.pageUrl}#bid`, async (laptop) => {
+    await laptop.route(/v1\/placements/, (route) => {
+      if (!isWithheld) {
+        redirectedOrigins.push(new URL(route.request().url()).origin);
+        return route.continue();
+      }
+      isWithheld = false;
+      // The encoding of an empty list.
+      const body = Buffer.from([1, 0, 0, 0, 0]);
+      return route.fulfill({ body, headers: { "access-control-allow-origin": "*" } });
+    });
+  });
+  context.after(() => laptop.context().close());
+  const refusal = laptop.waitForResponse(async (response) => {
+    return response.status() === 503 && (await response.text()).includes("wrong_shard");
+  });
+  await importKey(laptop, committee.readFile(`${directory}/secret.key`));
+  await waitForBid(laptop, "L0", "Accepted");
+  assert.ok(redirectedOrigins.includes(new URL((await refusal).url()).origin));
 });
 
 test("the page shows and claims its lane's result without the overview", async () => {
