@@ -13,6 +13,7 @@ mod example;
 mod exchange;
 mod interruptions;
 mod lanes;
+mod machines;
 mod management;
 mod offline;
 mod operators;

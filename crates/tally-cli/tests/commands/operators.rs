@@ -16,7 +16,7 @@ use crate::workspace::Workspace;
 const TALLY: &str = env!("CARGO_BIN_EXE_tally");
 
 /// A process that is killed if the test ends first.
-struct Process(Child);
+pub struct Process(pub Child);
 
 impl Drop for Process {
     fn drop(&mut self) {
