@@ -92,6 +92,18 @@ fn assert_expected_outputs(workspace: &Workspace) {
     assert_eq!(read_columns(workspace, "counted.csv").len(), 11);
 }
 
+/// Every node is paused from before the upload until after the close. The connections are open by then.
+#[test]
+fn upload_that_nodes_read_after_the_close_counts_by_its_arrival() {
+    let workspace = Workspace::new();
+    write_workload(&workspace, "-1500,pause,1-4,\n200,resume,1-4,\n");
+    let rows = (0..40).map(|index| format!("-5000,early-{index},007,100,valid\n"));
+    let rows = String::from_iter(rows) + "-1000,a,007,99,valid\n";
+    workspace.write_file("bids.csv", format!("send_at_ms,carrier_id,lane_id,price,kind\n{rows}"));
+    let summary = workspace.run_json("testnet replay . --output run --nodes 4 --rtt-ms 0", 0);
+    assert_eq!(summary["accepted_count"], 41);
+}
+
 #[test]
 fn replay_gives_each_kind_of_row_its_outcome() {
     let workspace = Workspace::new();

@@ -121,6 +121,12 @@ fn encode_answers(answers: &Answers) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
+/// Returns a monotonic time by which all that has been read from `connection` had arrived.
+fn get_arrival_time(connection: &Connection) -> Duration {
+    let age = connection.get_receive_age();
+    get_now().monotonic.saturating_sub(age)
+}
+
 fn is_round_ended(result: &Result<Answers, ApiError>) -> bool {
     matches!(result, Err(error) if error.code == ErrorCode::RoundEnded)
 }
@@ -227,7 +233,7 @@ pub(super) async fn post_submission(
         let mut overhead = connection.charge_request(0)?;
         connection.wait_until_resumed().await;
         let (bytes, reservation) = reader.read_part(size).await?;
-        let read_at = get_now().monotonic;
+        let read_at = get_arrival_time(&connection);
         let (slot, request) = api.route_submission(bytes).await?;
         overhead.grow(get_answers_size(&request))?;
         let guards = (reservation, Acknowledgement::default());
@@ -239,7 +245,8 @@ pub(super) async fn post_submission(
         }
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
-    let (read_at, request) = (get_now().monotonic, api.route_submission(bytes).await?);
+    let read_at = get_arrival_time(&connection);
+    let request = api.route_submission(bytes).await?;
     let guards = (reservation, acknowledgement.clone());
     let answer = api.answer_request(&connection, request, wait, read_at, guards);
     // The acknowledgement is for every part, so it waits for their errors.

@@ -88,11 +88,13 @@ impl AsyncRead for ClientSocket {
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let byte_count = buffer.filled().len() - start;
         self.charge_transfer(byte_count);
+        let age = tally_os::get_receive_age(&self.socket);
         {
-            let mut activity = self.connection.activity.lock();
+            let (mut activity, now) = (self.connection.activity.lock(), Instant::now());
+            activity.received_at = now.checked_sub(age).unwrap_or(now);
             activity.unhandled_bytes = activity.unhandled_bytes.saturating_add(byte_count);
             if byte_count >= MIN_PROGRESS_SIZE {
-                activity.last_read = Instant::now();
+                activity.last_read = now;
             }
         }
         Poll::Ready(self.charge_read_buffers())
