@@ -99,7 +99,10 @@ fn upload_that_nodes_read_after_the_close_counts_by_its_arrival() {
     write_workload(&workspace, "-1500,pause,1-4,\n200,resume,1-4,\n");
     let rows = (0..40).map(|index| format!("-5000,early-{index},007,100,valid\n"));
     let rows = String::from_iter(rows) + "-1000,a,007,99,valid\n";
-    workspace.write_file("bids.csv", format!("send_at_ms,carrier_id,lane_id,price,kind\n{rows}"));
+    workspace.write_file(
+        "bids.csv",
+        format!("send_at_ms,carrier_id,lane_id,price,kind\n{rows}"),
+    );
     let summary = workspace.run_json("testnet replay . --output run --nodes 4 --rtt-ms 0", 0);
     assert_eq!(summary["accepted_count"], 41);
 }

@@ -152,7 +152,8 @@ impl Server {
 
     async fn serve_socket(&self, socket: TcpStream, connection: &Arc<Connection>) {
         let Some(tls) = &self.tls else {
-            let socket = ClientSocket::new(socket, connection.clone());
+            let socket =
+                ClientSocket::new(socket, connection.clone(), self.metrics.service.clone());
             return self.serve_stream(socket, connection).await;
         };
         // A client that disconnected while it was in the listen queue must not cost a signature.
@@ -161,7 +162,7 @@ impl Server {
             self.metrics.failed_handshakes.inc();
             return;
         }
-        let socket = ClientSocket::new(socket, connection.clone());
+        let socket = ClientSocket::new(socket, connection.clone(), self.metrics.service.clone());
         let handshake = tls.accept(BufReader::with_capacity(16 << 10, socket));
         let Ok(Ok(stream)) = timeout(connection.timeout, handshake).await else {
             self.metrics.failed_handshakes.inc();

@@ -9,13 +9,25 @@ use tokio::time::Instant;
 
 /// How often an idle accept loop reports that nothing waits for it.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-/// Clients are not served if a new connection can have waited this long, or one was refused within it.
+/// Clients are not served if a new connection or most uploads have waited this long, or one was refused within it.
 const MAX_DELAY: Duration = Duration::from_millis(600);
+
+/// The reads of uploads that are judged together.
+const READ_GROUP_SIZE: u32 = 256;
+/// The network threads are busy if the accept loop reports this rarely.
+const BUSY_INTERVAL: Duration = Duration::from_millis(150);
 
 #[derive(Default)]
 struct Times {
     idle_at: Option<Instant>,
     refused_at: Option<Instant>,
+    /// When the network threads were last busy.
+    busy_at: Option<Instant>,
+    /// When most reads of a group were last late.
+    behind_at: Option<Instant>,
+    /// The reads of the current group, and the late ones among them.
+    read_count: u32,
+    late_read_count: u32,
 }
 
 /// Clones share the measurements.
@@ -25,7 +37,25 @@ pub(crate) struct ServiceMonitor(Arc<Mutex<Times>>);
 impl ServiceMonitor {
     /// Notes that the network threads have run, and have found the listen queue empty.
     pub(super) fn record_idle(&self, now: Instant) {
-        self.0.lock().idle_at = Some(now);
+        let mut times = self.0.lock();
+        if (times.idle_at.replace(now)).is_some_and(|time| now >= time + BUSY_INTERVAL) {
+            times.busy_at = Some(now);
+        }
+    }
+
+    /// Notes a read of a part of an upload that had waited for `age`. A client can make its own bytes
+    /// wait, so that counts only while the network threads are busy.
+    pub(super) fn record_read(&self, now: Instant, age: Duration) {
+        let mut times = self.0.lock();
+        let is_busy = times.busy_at.is_some_and(|time| now < time + MAX_DELAY);
+        times.read_count += 1;
+        times.late_read_count += u32::from(is_busy && age >= MAX_DELAY);
+        if times.read_count == READ_GROUP_SIZE {
+            if 2 * times.late_read_count > READ_GROUP_SIZE {
+                times.behind_at = Some(now);
+            }
+            (times.read_count, times.late_read_count) = (0, 0);
+        }
     }
 
     /// Notes a refusal for the server's capacity, as opposed to the client's share of it.
@@ -36,7 +66,7 @@ impl ServiceMonitor {
     pub fn is_serving(&self, now: Instant) -> bool {
         let times = self.0.lock();
         let is_recent = |time: Option<Instant>| time.is_some_and(|time| now < time + MAX_DELAY);
-        is_recent(times.idle_at) && !is_recent(times.refused_at)
+        is_recent(times.idle_at) && !is_recent(times.refused_at) && !is_recent(times.behind_at)
     }
 }
 
@@ -55,5 +85,23 @@ mod tests {
         monitor.record_idle(start + MAX_DELAY * 3 / 2);
         assert!(!monitor.is_serving(start + MAX_DELAY * 3 / 2));
         assert!(monitor.is_serving(start + MAX_DELAY * 2));
+    }
+
+    #[test]
+    fn api_does_not_serve_while_busy_threads_read_most_uploads_late() {
+        for (turn_ms, late_count, expected) in
+            [(200, 129, false), (200, 128, true), (100, 256, true)]
+        {
+            let (monitor, start) = (ServiceMonitor::default(), Instant::now());
+            let now = start + Duration::from_millis(turn_ms);
+            monitor.record_idle(start);
+            monitor.record_idle(now);
+            for index in 0..READ_GROUP_SIZE {
+                monitor.record_read(now, MAX_DELAY * u32::from(index < late_count));
+            }
+            assert_eq!(monitor.is_serving(now), expected);
+            monitor.record_idle(now + MAX_DELAY);
+            assert!(monitor.is_serving(now + MAX_DELAY));
+        }
     }
 }

@@ -11,10 +11,13 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use super::service::ServiceMonitor;
 use super::{Connection, Reservation};
 
 /// A smaller read or write may be only a ping or its reply, and does not keep a connection open.
 const MIN_PROGRESS_SIZE: usize = 1 << 10;
+/// A smaller read may be a handshake or a query.
+const MIN_UPLOAD_READ_SIZE: usize = 3 << 10;
 /// The processor time of one read or write, apart from about 1 ns per byte.
 const SYSTEM_CALL_COST: Duration = Duration::from_micros(10);
 /// The bytes that fit in the read buffers that every connection has.
@@ -25,12 +28,13 @@ const MAX_BUFFER_SIZE: usize = 64 << 10;
 pub(super) struct ClientSocket {
     socket: TcpStream,
     connection: Arc<Connection>,
+    service: ServiceMonitor,
     pause: Option<Pin<Box<Sleep>>>,
     read_buffers: Reservation,
 }
 
 impl ClientSocket {
-    pub fn new(socket: TcpStream, connection: Arc<Connection>) -> Self {
+    pub fn new(socket: TcpStream, connection: Arc<Connection>, service: ServiceMonitor) -> Self {
         // Without this the kernel takes megabytes of an unread response, outside of any budget,
         // and a slow reader shows no progress until a third of them are sent.
         #[cfg(target_os = "linux")]
@@ -39,6 +43,7 @@ impl ClientSocket {
             socket,
             read_buffers: connection.create_empty_reservation(),
             connection,
+            service,
             pause: None,
         }
     }
@@ -89,6 +94,9 @@ impl AsyncRead for ClientSocket {
         let byte_count = buffer.filled().len() - start;
         self.charge_transfer(byte_count);
         let age = tally_os::get_receive_age(&self.socket);
+        if byte_count >= MIN_UPLOAD_READ_SIZE {
+            self.service.record_read(Instant::now(), age);
+        }
         {
             let (mut activity, now) = (self.connection.activity.lock(), Instant::now());
             activity.received_at = now.checked_sub(age).unwrap_or(now);

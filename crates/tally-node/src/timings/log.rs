@@ -27,7 +27,7 @@ impl Stall {
         match self {
             Self::Process => "the process did not run",
             Self::Replica => "the replica's thread does not respond",
-            Self::Api => "the API refuses connections or accepts them late",
+            Self::Api => "the API refuses connections, or accepts or reads them late",
             Self::Disk => "a write or a read has waited over 5 s for a disk",
         }
     }
