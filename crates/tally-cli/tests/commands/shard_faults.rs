@@ -12,7 +12,7 @@ use tally_testnet::deployment::{Deployment, NodeAddresses, get_process_name};
 
 use crate::workspace::Workspace;
 
-const NODE_COUNT: u8 = 4;
+const FIRM_COUNT: u8 = 4;
 /// Shard j runs in each node's process with index j.
 const SHARD_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
 const CARRIERS_PER_SHARD: usize = 3;
@@ -39,14 +39,14 @@ impl ShardedRound {
                 peer_overrides: BTreeMap::new(),
             }
         };
-        let nodes = (0..NODE_COUNT).map(|_| vec![create_addresses(), create_addresses()]);
+        let nodes = (0..FIRM_COUNT).map(|_| vec![create_addresses(), create_addresses()]);
         let nodes = Vec::from_iter(nodes);
         let settings =
             ["worker_count=1", "policy.min_bids=4"].map(|text| text.parse().expect("TOML"));
         Deployment::create(&workspace.get_path("."), &nodes, None, false, &settings)
             .expect("an empty directory");
         for process_index in 0..2 {
-            for node in 1..=NODE_COUNT {
+            for node in 1..=FIRM_COUNT {
                 let process = spawn_process(&workspace, node, process_index);
                 workspace.nodes.push(process);
             }
@@ -55,7 +55,7 @@ impl ShardedRound {
         workspace.write_file("lanes.csv", lanes);
         workspace.write_file("prices.csv", "lane_id,price\nL,120\n");
         let carriers = enrol_carriers(&workspace);
-        workspace.wait_for_status(|status| status["live_node_count"] == NODE_COUNT);
+        workspace.wait_for_status(|status| status["live_node_count"] == FIRM_COUNT);
         let mut round = Self {
             workspace,
             carriers,
@@ -81,8 +81,8 @@ impl ShardedRound {
 
     /// Leaves shard 1 without a quorum, while the coordinators and shard 0 keep running.
     fn stop_second_shard(&mut self) {
-        for node in 1..=NODE_COUNT {
-            self.workspace.stop_node(usize::from(NODE_COUNT + node));
+        for node in 1..=FIRM_COUNT {
+            self.workspace.stop_node(usize::from(FIRM_COUNT + node));
         }
         assert!(
             get_wall_time().0 < self.close_time_ms,
@@ -91,9 +91,9 @@ impl ShardedRound {
     }
 
     fn start_second_shard(&mut self) {
-        for node in 1..=NODE_COUNT {
+        for node in 1..=FIRM_COUNT {
             let process = spawn_process(&self.workspace, node, 1);
-            self.workspace.nodes[usize::from(NODE_COUNT + node) - 1] = process;
+            self.workspace.nodes[usize::from(FIRM_COUNT + node) - 1] = process;
         }
     }
 
