@@ -78,6 +78,11 @@ impl Watcher {
         Timestamp(monotonic_ms.saturating_add_signed(offset_ms)).max(get_wall_time())
     }
 
+    /// Returns [`Watch::get_read_spread`].
+    pub fn get_read_spread(&self) -> Duration {
+        self.driver.operation.get_read_spread()
+    }
+
     /// Returns the withdrawn lanes of the status, without a request.
     pub fn list_withdrawn_lanes(&self) -> Vec<LaneIndex> {
         self.driver.operation.get_activity().withdrawn_lanes

@@ -87,7 +87,7 @@ pub struct Traffic {
 pub struct PageRecord {
     /// Its carrier, or `None` for an idle page.
     pub carrier: Option<u32>,
-    /// When it had verified the result, relative to the close.
+    /// When it had verified the result of its lanes, relative to the close.
     pub result_at_ms: Option<f64>,
     /// Its bytes and connections.
     pub traffic: Traffic,

@@ -4,7 +4,7 @@ mod documents;
 mod link;
 mod page;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tally_client::Client;
 use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::documents::SharedDocuments;
@@ -92,7 +93,9 @@ pub(super) struct Crowd {
     pub clients: Arc<HashMap<PublicKey, Client>>,
     uplink: Option<UplinkRange>,
     pages: Vec<PageHandle>,
-    tasks: JoinSet<()>,
+    /// Gets a message from each page that has the result, and closes after the last.
+    results: mpsc::UnboundedReceiver<()>,
+    _tasks: JoinSet<()>,
 }
 
 impl Crowd {
@@ -106,15 +109,17 @@ impl Crowd {
         template: &Client,
     ) -> Self {
         let carrier_count = workload.carrier_ids.len() as u32;
-        let mut send_periods_ms = HashMap::new();
+        let (mut send_periods_ms, mut lanes) = (HashMap::new(), HashMap::<_, BTreeSet<_>>::new());
         for row in (workload.rows.iter()).filter(|row| generator.contains(row.carrier)) {
             let period_ms = send_periods_ms.entry(row.carrier);
             period_ms.or_insert((row.send_at_ms, 0)).1 = row.send_at_ms;
+            lanes.entry(row.carrier).or_default().insert(row.lane);
         }
         let documents = Arc::new(SharedDocuments::default());
         let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
         let mut rng = ChaCha8Rng::seed_from_u64(generator.number.into());
         let (mut clients, mut pages, mut tasks) = (HashMap::new(), Vec::new(), JoinSet::new());
+        let (result_sender, results) = mpsc::unbounded_channel();
         let indices = (0..carrier_count + options.idle_page_count).map(CarrierIndex);
         for index in indices.filter(|index| generator.contains(*index)) {
             let link = Link::new(
@@ -128,6 +133,8 @@ impl Crowd {
                 round: round.clone(),
                 documents: documents.clone(),
                 carrier: None,
+                lanes: Vec::from_iter(lanes.remove(&index).unwrap_or_default()),
+                read_delay_fraction: rng.random(),
                 last_send_time_ms: send_period_ms
                     .map(|(_, last_ms)| close_time_ms + last_ms as f64),
             };
@@ -145,23 +152,28 @@ impl Crowd {
                 result_at_ms: result_at_ms.clone(),
                 _client: page.client.clone(),
             });
+            let result_sender = result_sender.clone();
             tasks.spawn(async move {
                 sleep_until_wall_time(close_time_ms + open_at_ms).await;
-                Box::pin(page.follow_round()).await;
-                result_at_ms.get_or_init(|| get_wall_time_ms() - close_time_ms);
+                let record_result = move || {
+                    result_at_ms.get_or_init(|| get_wall_time_ms() - close_time_ms);
+                    let _ = result_sender.send(());
+                };
+                Box::pin(page.follow_round(record_result)).await;
             });
         }
         Self {
             clients: Arc::new(clients),
             uplink: options.uplink,
             pages,
-            tasks,
+            results,
+            _tasks: tasks,
         }
     }
 
-    /// Waits until every page has the result, or none has got it for `idle_timeout`.
+    /// Waits until every page has the result of its lanes, or none has got it for `idle_timeout`.
     pub async fn finish(mut self, idle_timeout: Duration) -> CrowdRecord {
-        while let Ok(Some(_)) = tokio::time::timeout(idle_timeout, self.tasks.join_next()).await {}
+        while let Ok(Some(_)) = tokio::time::timeout(idle_timeout, self.results.recv()).await {}
         let pages = self.pages.iter().map(|page| PageRecord {
             carrier: page.carrier,
             result_at_ms: page.result_at_ms.get().copied(),

@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_client::{Client, ClientError, Watcher, decode_overview, decode_round};
+use tally_client::{
+    Client, ClientError, Watcher, decode_overview, decode_round, get_excerpt_resource,
+};
 use tally_protocol::api::Phase;
-use tally_protocol::{PublicKey, VerifiedRound};
+use tally_protocol::{LaneIndex, PublicKey, VerifiedRound};
+use tokio::time::sleep;
 
 use super::documents::SharedDocuments;
 use crate::sleep_until_wall_time;
@@ -18,21 +21,42 @@ pub(super) struct Page {
     pub round: Arc<VerifiedRound>,
     pub documents: Arc<SharedDocuments>,
     pub carrier: Option<PublicKey>,
+    /// The lanes of the carrier's bids, in ascending order.
+    pub lanes: Vec<LaneIndex>,
+    /// Its part of the time over which pages spread their downloads of the overview.
+    pub read_delay_fraction: f64,
     /// The Unix time until which the carrier has unsent bids.
     pub last_send_time_ms: Option<f64>,
 }
 
 impl Page {
-    /// Opens the round, and returns once the result of every lane is verified.
-    pub async fn follow_round(self) {
+    /// Opens the round, and calls `on_result` once the result of the page's own lanes is verified.
+    /// It returns after the later download of every lane's result.
+    pub async fn follow_round(self, on_result: impl FnOnce()) {
         let mut watcher = self.client.create_page_watcher();
         watcher.set_has_unsent_bids(self.last_send_time_ms.is_some());
         for phase in [Phase::Bidding, Phase::Claiming] {
             while self.load_documents(&mut watcher, phase).await.is_err() {
                 watcher.confirm_status();
-                tokio::time::sleep(RETRY_INTERVAL).await;
+                sleep(RETRY_INTERVAL).await;
             }
         }
+        on_result();
+        if get_excerpt_resource(&self.round, &self.lanes).is_some() {
+            sleep(watcher.get_read_spread().mul_f64(self.read_delay_fraction)).await;
+            while self.load_overview().await.is_err() {
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn load_overview(&self) -> Result<(), ClientError> {
+        let verify = |bytes: &[u8]| decode_overview(&self.round, bytes).map(drop);
+        let decode = |bytes: &[u8]| self.documents.overview.get_or_decode(bytes, verify);
+        (self
+            .client
+            .get_document(self.round.id(), "result/overview", None, decode))
+        .await
     }
 
     /// Waits for `phase`, and downloads what it publishes.
@@ -54,9 +78,10 @@ impl Page {
         }
         let (client, round) = (&self.client, &self.round);
         if phase == Phase::Claiming {
-            let verify = |bytes: &[u8]| decode_overview(round, bytes).map(drop);
-            let decode = |bytes: &[u8]| self.documents.overview.get_or_decode(bytes, verify);
-            return (client.get_document(round.id(), "result/overview", None, decode)).await;
+            return match get_excerpt_resource(round, &self.lanes) {
+                Some(_) => client.get_own_summaries(round, &self.lanes).await.map(drop),
+                None => self.load_overview().await,
+            };
         }
         let verify =
             |bytes: &[u8]| decode_round(client.committee(), round.id(), bytes).map(Arc::new);
