@@ -139,19 +139,30 @@ fn replay_gives_each_kind_of_row_its_outcome() {
 
 #[test]
 fn replay_declares_every_bid_and_checks_the_awards() {
+    assert_declarations_are_checked("--shards 1");
+}
+
+#[test]
+fn replay_declares_the_bids_of_every_shard() {
+    assert_declarations_are_checked("--processes-per-node 2");
+}
+
+fn assert_declarations_are_checked(layout: &str) {
     let workspace = Workspace::new();
     let options =
         "--bids 300 --carriers 30 --lanes 10 --max-demand 10 --duration-ms 1000 --lead-ms 0";
     workspace.run_command(&format!("testnet generate . {options}"), 0);
     let options = "--declare-ms 500 --non-declarer-percent 10 --claim-period-ms 15000";
     workspace.run_command(
-        &format!("testnet replay . --output run {LOCAL_COMMITTEE} {options}"),
+        &format!("testnet replay . --output run {LOCAL_COMMITTEE} {layout} {options}"),
         0,
     );
     let summary: Value =
-        serde_json::from_str(&workspace.read_text("run/declarations.json")).unwrap();
-    let decisions = summary["decisions"].as_object().unwrap().values();
-    let decided_count: u64 = decisions.map(|each| each["count"].as_u64().unwrap()).sum();
+        serde_json::from_str(&workspace.read_text("run/declarations.json")).expect("JSON");
+    let decisions = summary["decisions"].as_object().expect("a map").values();
+    let decided_count: u64 = decisions
+        .map(|each| each["count"].as_u64().expect("a count"))
+        .sum();
     assert!((200..300).contains(&decided_count), "{summary}");
     assert_eq!(summary["accepted_count"], decided_count);
     assert_eq!(summary["declaration_count"], decided_count);

@@ -19,6 +19,7 @@ use tokio::task::JoinSet;
 use super::{POLL_INTERVAL, Replay};
 use crate::run::RowOutcome;
 use crate::summary::compute_percentiles;
+use crate::timeline::Liveness;
 use crate::{create_rng, get_wall_time_ms, sleep_until_wall_time};
 
 pub(super) const FILE_NAMES: [&str; 2] = ["declarations.csv", "declarations.json"];
@@ -245,10 +246,12 @@ impl Replay<'_> {
             let send_at_ms = start_ms + f64::from(duration_ms) * index as f64 / bids.len() as f64;
             sleep_until_wall_time(send_at_ms).await;
             let client = clients[index % clients.len()].clone();
+            let options = SubmitOptions {
+                round: Some(round.clone()),
+                ..SubmitOptions::default()
+            };
             tasks.spawn(async move {
-                let reports = client
-                    .submit_all(submissions, SubmitOptions::default())
-                    .await;
+                let reports = client.submit_all(submissions, options).await;
                 let items = reports.into_iter().flat_map(|report| report.items);
                 let summarize = |verdict: &Verdict| (verdict.status(), verdict.reason());
                 let items: Vec<_> = items
@@ -311,6 +314,15 @@ impl Replay<'_> {
             tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
         summary["decisions"] = serde_json::to_value(decisions)?;
         std::fs::write(summary_path, format!("{summary:#}\n"))?;
-        check_decisions(&published, &awards, &bids, &summaries, statuses)
+        let unknown_count = statuses
+            .values()
+            .filter(|status| **status == ItemStatus::Unknown)
+            .count();
+        check_decisions(&published, &awards, &bids, &summaries, statuses)?;
+        ensure!(
+            unknown_count == 0 || self.get_liveness() != Liveness::Required,
+            "{unknown_count} declarations have no verdict, although a quorum is running"
+        );
+        Ok(())
     }
 }
