@@ -126,6 +126,8 @@ That is not built. A certificate would then exist for a set that an extension re
 The guess was that hashing 19 MB twice was the stall. It is not: the cost was the roster's Merkle tree, which the ledger now awaits from a job. The relay's step takes 24 to 31 ms in most runs. It allocates the encoding, so the slow runs
 are probably page faults.
 
+Counting the participation of 8,000,000 bids took 33 ms of the replica's thread, and 139 ms with a result (`measure_replica_steps`). With a running count for each lane, it takes 8 and 24 ms.
+
 A relay also sent the manifest 39 times to 20 peers, since its acknowledgement overtook the pushes and each peer asked for a copy. It now acknowledges after a peer has. With 7 processes on links of 300 Mbit/s, where one copy for each peer is 116 MB, all nodes together sent
 327 and 327 MB before, and 136 and 155 MB after. `exchange create` took 18 to 25 s either way, on three cores of a loaded machine, since checking 400,000 keys takes about 2 s of processor time at each node, and twice that in the command. A tree of relays would divide the remaining 20 copies, but
 the first peer to acknowledge would draw all other peers' requests, so that needs a manifest in pieces.

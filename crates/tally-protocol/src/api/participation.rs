@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CarrierIndex, LaneIndex, Manifest};
+use crate::Manifest;
 
 define_json! {
     /// A number of bids, split in two ways.
@@ -25,22 +25,6 @@ define_json! {
 }
 
 impl BidCounts {
-    /// Counts `bids`, which must be of carriers and lanes of `manifest`.
-    pub fn count(
-        manifest: &Manifest,
-        bids: impl Iterator<Item = (CarrierIndex, LaneIndex)>,
-    ) -> Self {
-        let mut counts = Self {
-            by_carrier: vec![0; manifest.carriers.len()],
-            by_lane: vec![0; manifest.lanes.len()],
-        };
-        bids.for_each(|(carrier, lane)| {
-            counts.by_carrier[carrier.0 as usize] += 1;
-            counts.by_lane[lane.0 as usize] += 1;
-        });
-        counts
-    }
-
     /// Returns whether there is one count for each carrier and each lane of `manifest`.
     pub fn has_shape_of(&self, manifest: &Manifest) -> bool {
         self.by_carrier.len() == manifest.carriers.len()

@@ -3,7 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use tally_protocol::{CarrierIndex, Claim, Digest, ItemId, ItemKind, LaneIndex, Outcome, Reason};
+use tally_protocol::api::participation::{BidCounts, Participation};
+use tally_protocol::{
+    CarrierIndex, Claim, Digest, ItemId, ItemKind, LaneIndex, LaneResult, Manifest, Outcome, Reason,
+};
 
 use super::id_index::IdIndex;
 use super::outcome_list::OutcomeList;
@@ -17,6 +20,8 @@ pub(crate) struct Accepted {
     /// By carrier index, its lanes in ascending order, each with its item's index in [`Outcomes::list`].
     indices: Vec<Vec<(LaneIndex, u32)>>,
     count: usize,
+    /// By lane index, the number of items.
+    lane_counts: Vec<u32>,
     /// The verified batches, by the index of their first accepted item.
     batches: BTreeMap<u32, AcceptedItems>,
 }
@@ -55,6 +60,30 @@ impl Accepted {
             .flat_map(|(carrier, lanes)| lanes.iter().map(move |&(lane, _)| (carrier, lane)))
     }
 
+    /// Counts the items on the lanes that are not `excluded`, which has a flag for each lane of `manifest`.
+    /// Unless a lane with an item is excluded, it reads no item.
+    fn count_items(&self, manifest: &Manifest, excluded: &[bool]) -> BidCounts {
+        let mut by_lane = self.lane_counts.clone();
+        by_lane.resize(manifest.lanes.len(), 0);
+        let mut excluded_count = 0;
+        for (count, _) in by_lane.iter_mut().zip(excluded).filter(|(_, flag)| **flag) {
+            excluded_count += std::mem::take(count);
+        }
+        let count_own = |lanes: &Vec<(LaneIndex, u32)>| match excluded_count {
+            0 => lanes.len() as u32,
+            _ => (lanes
+                .iter()
+                .map(|(lane, _)| u32::from(!excluded[lane.0 as usize])))
+            .sum(),
+        };
+        let mut by_carrier = Vec::from_iter(self.indices.iter().map(count_own));
+        by_carrier.resize(manifest.carriers.len(), 0);
+        BidCounts {
+            by_carrier,
+            by_lane,
+        }
+    }
+
     fn find(&self, outcome: &Outcome) -> Option<u32> {
         self.find_on_lane(outcome.carrier, outcome.lane)
     }
@@ -75,6 +104,11 @@ impl Accepted {
         let position = lanes.partition_point(|(lane, _)| *lane < outcome.lane);
         lanes.insert(position, (outcome.lane, index));
         self.count += 1;
+        let lane_index = outcome.lane.0 as usize;
+        if lane_index >= self.lane_counts.len() {
+            self.lane_counts.resize(lane_index + 1, 0);
+        }
+        self.lane_counts[lane_index] += 1;
     }
 }
 
@@ -133,6 +167,32 @@ impl Outcomes {
     /// Returns how many of the carrier's items were refused.
     pub fn get_refused_count(&self, carrier: CarrierIndex) -> u32 {
         self.refused_counts.get(&carrier).copied().unwrap_or(0)
+    }
+
+    /// Counts the accepted bids and, given the `results`, those on cleared lanes that have no claim.
+    pub fn count_participation(
+        &self,
+        manifest: &Manifest,
+        results: Option<&[LaneResult]>,
+    ) -> Participation {
+        let no_lanes = vec![false; manifest.lanes.len()];
+        let count_unclaimed = |results: &[LaneResult]| {
+            let uncleared = Vec::from_iter(results.iter().map(|lane| lane.clearing_step.is_none()));
+            let mut counts = self.bids.count_items(manifest, &uncleared);
+            // Every accepted claim is on a cleared lane, and has an accepted bid.
+            let claims = self.claims.count_items(manifest, &no_lanes);
+            let by_carrier = counts.by_carrier.iter_mut().zip(claims.by_carrier);
+            for (count, claim_count) in
+                by_carrier.chain(counts.by_lane.iter_mut().zip(claims.by_lane))
+            {
+                *count = count.saturating_sub(claim_count);
+            }
+            counts
+        };
+        Participation {
+            accepted: self.bids.count_items(manifest, &no_lanes),
+            unclaimed: results.map(count_unclaimed),
+        }
     }
 
     pub fn get_sorted_claims(&self) -> Vec<Claim> {

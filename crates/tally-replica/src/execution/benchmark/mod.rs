@@ -232,10 +232,18 @@ fn measure_replica_steps() {
     let batches = time_step("list of batches", || execution.outcomes.bids.get_batches());
     let (result, outcomes) = (create_result(), &execution.outcomes.list);
     time_step("start of the claims", || {
-        ClosedBids::new(round, result, outcomes.clone(), batches)
+        ClosedBids::new(round.clone(), result.clone(), outcomes.clone(), batches)
     });
 
     execute_items(&mut execution, context, ItemKind::Claim, CARRIER_COUNT, rng);
+    let mut lanes = result.lanes.clone();
+    lanes[1].clearing_step = None;
+    for results in [None, Some(&lanes[..])] {
+        let name = format!("participation, with a result: {}", results.is_some());
+        time_step(&name, || {
+            (execution.outcomes).count_participation(round.manifest(), results)
+        });
+    }
     time_step("256 receipts of different blocks", || {
         let indices = (0..256).map(|_| rng.next_u32() % (2 * ITEM_COUNT));
         Vec::from_iter(indices.map(|index| execution.get_receipt(index).unwrap()))
