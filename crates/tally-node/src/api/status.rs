@@ -30,6 +30,8 @@ const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "via", "x-forwarded-for"];
 struct Snapshot {
     time: Instant,
     status: NodeStatus,
+    /// On a further machine, the coordinator's status, whose heights replace those of a shard's log in public.
+    control_status: Option<NodeStatus>,
     /// The response bodies, indexed by [`NodeStatus::is_direct_connection`].
     bodies: [OnceLock<Body>; 2],
 }
@@ -39,13 +41,25 @@ struct Body {
     compressed_json: OnceLock<Bytes>,
 }
 
+/// A shard's height would show an observer which shard each new bid of the firm's count is in.
+fn replace_heights(status: &mut NodeStatus, control: &NodeStatus) {
+    (status.height, status.leader) = (control.height, control.leader);
+    for peer in &mut status.peers {
+        let coordinator = control.peers.iter().find(|other| other.node == peer.node);
+        peer.height = coordinator.map_or(0, |coordinator| coordinator.height);
+    }
+}
+
 impl Snapshot {
     fn get_body(&self, is_direct_connection: bool, is_gzip: bool) -> Bytes {
         let body = self.bodies[usize::from(is_direct_connection)].get_or_init(|| {
-            let status = NodeStatus {
+            let mut status = NodeStatus {
                 is_direct_connection,
                 ..self.status.clone()
             };
+            if let Some(control) = &self.control_status {
+                replace_heights(&mut status, control);
+            }
             let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
             Body {
                 json: json.into(),
@@ -119,6 +133,8 @@ impl Api {
         let snapshot = Snapshot {
             time: Instant::now(),
             status,
+            control_status: (!self.firm.is_coordinator())
+                .then(|| (self.firm).get_relayed_status(self.storage.get_current_round())),
             bodies: Default::default(),
         };
         Some(Arc::new(snapshot))

@@ -108,6 +108,18 @@ fn has_batches(network: &mut Network, index: usize, shard: u8) -> bool {
 }
 
 #[tokio::test]
+async fn public_status_of_a_further_machine_has_the_heights_of_the_control_log() {
+    let network = Network::start().await;
+    network.open_round(HOUR, SECOND).await;
+    let get_heights = async |is_further| {
+        let status = network.get_status((0, is_further)).await.unwrap();
+        let peer_heights = Vec::from_iter(status.peers.iter().map(|peer| peer.height));
+        (status.height, status.leader, peer_heights)
+    };
+    wait_until(async || get_heights(true).await == get_heights(false).await).await;
+}
+
+#[tokio::test]
 async fn each_request_is_served_by_its_shards_machine_until_the_round_is_cancelled() {
     let mut network = Network::start().await;
     let (round, bidders) = network.open_round(HOUR, SECOND).await;
