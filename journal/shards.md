@@ -97,6 +97,7 @@ Every coordinator needs every shard's totals, and up to 7 lack their own replica
 
 A status has the sum of its firm's shards. The first version added whatever had been reported, so a firm with a lost machine showed the count of the other shards, and the difference to another firm was that shard's. The second froze the sum while
 a replica was down or restarting. The simulator then showed 75 of 75 + 44 bids at a firm whose replica ran but was cut off, so the sum now also needs a quorum and the peers' height.
+A model that polled one further machine's public status then attributed all of 20 sparse bids to their shards, by whose height had moved. That status now has the control log's heights.
 
 ## Measurements
 
