@@ -49,6 +49,8 @@ The same test then found that a slot which waited to move served no ended round,
 A machine's rate gives its shards' bid counts. The coordinator adds the machines' processor times and rates into its own spans when a client asks. An average of their activities would hide one saturated
 machine, so a span takes those of the busiest.
 
+A machine's status first had its shard's height beside the firm's bid count. A model that polled one machine attributed all of 20 sparse bids to their shards, so the status now has the control log's heights.
+
 ## Measurements
 
 Four nodes on three shared cores of a machine with a load of 50 to 110, 20,000 bids in 15 s on 100 lanes, no added latency, run alternately:

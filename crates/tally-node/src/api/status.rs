@@ -122,8 +122,11 @@ impl Api {
             status.missing_awards = self.inventory.list_missing_awards();
             status.ended_rounds = self.inventory.list_ended_rounds();
             status.lacks_succession_key = self.storage.lacks_succession_key();
-        } else if let Some(rounds) = self.firm.ended_rounds.lock().clone() {
-            status.ended_rounds = rounds;
+        } else {
+            self.firm.hide_shard_progress(&mut status);
+            if let Some(rounds) = self.firm.ended_rounds.lock().clone() {
+                status.ended_rounds = rounds;
+            }
         }
         status
             .ended_rounds

@@ -21,6 +21,23 @@ impl Firm {
         log.map(|log| log.inbox.clone())
     }
 
+    /// Replaces the progress of a shard's log in a further machine's `status` by that of the control log.
+    /// Beside the firm's counts, a shard's height would show which shard has taken each bid.
+    pub fn hide_shard_progress(&self, status: &mut NodeStatus) {
+        let report = self.get_control_report();
+        let relayed = report
+            .status()
+            .filter(|relayed| relayed.round == status.round);
+        status.height = relayed.map_or(0, |relayed| relayed.height);
+        status.leader = relayed.and_then(|relayed| relayed.leader);
+        for peer in &mut status.peers {
+            let mut others = relayed.iter().flat_map(|relayed| &relayed.peers);
+            peer.height = others
+                .find(|other| other.node == peer.node)
+                .map_or(0, |other| other.height);
+        }
+    }
+
     /// Returns the status of a further machine without a running replica, which is its coordinator's.
     pub fn get_relayed_status(&self, stored_round: RoundId) -> NodeStatus {
         let relayed = self.control_report.borrow().status().cloned();

@@ -144,6 +144,10 @@ async fn machine_restarts_and_issues_receipts_without_its_coordinator() {
     }
     network.start_process(MACHINE);
     check_receipt(&network, MACHINE, &round, 1).await;
+    // The shard's log has blocks, and this run has heard nothing of the control log.
+    let status = network.get_status(MACHINE).await.unwrap();
+    assert_eq!((status.height, status.leader), (0, None));
+    assert!(status.peers.iter().all(|peer| peer.height == 0));
     assert!(network.get(MACHINE, "/v1/rounds/1/terms").await.is_ok());
     assert!(
         network
