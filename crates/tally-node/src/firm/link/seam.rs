@@ -1,6 +1,6 @@
 //! Copies the plan and the reports between a coordinator and one further machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Placements, PublicKey, RoundId, ShardIndex, SigningKey};
+use tally_protocol::{Manifest, Placements, PublicKey, RoundId, ShardIndex, SigningKey};
 use tally_replica::{ControlReport, ShardReport};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::MissedTickBehavior;
@@ -185,21 +185,27 @@ pub(super) async fn receive_from_machine(
     mut reader: impl AsyncRead + Unpin,
 ) -> Result<Infallible> {
     let mut reports = BTreeMap::<ShardIndex, ShardReport>::new();
+    let mut skipped_shards = BTreeSet::new();
     loop {
         match read_frame(&mut reader, ShardReport::MAX_SIZE).await? {
             (REPORT_FRAME, mut bytes) => {
                 let (shard, size) = (ShardIndex(bytes.try_get_u8()?), bytes.len());
-                ensure!(
-                    shard.0 < tally_protocol::Manifest::MAX_SHARDS,
-                    "a report names shard {shard}"
-                );
                 let previous = reports.remove(&shard);
+                if shard.0 >= Manifest::MAX_SHARDS
+                    || firm.get_shard_process(&firm.get_plan(), shard) != machine
+                {
+                    skipped_shards.insert(shard);
+                    continue;
+                }
+                // A report omits the parts of the previous one, so only a new connection can resume them.
+                ensure!(
+                    !skipped_shards.contains(&shard),
+                    "shard {shard} has returned to this machine"
+                );
                 let decode = move || ShardReport::decode(bytes, previous.as_ref());
                 let report = run_sized_work(size, decode).await?;
                 reports.insert(shard, report.clone());
-                if firm.get_shard_process(&firm.get_plan(), shard) == machine {
-                    firm.publish_shard_report(shard, report);
-                }
+                firm.publish_shard_report(shard, report);
             }
             (STATUS_FRAME, bytes) => {
                 let status = serde_json::from_slice(&bytes)?;
