@@ -51,6 +51,10 @@ So it saved the bids and caused a storm. The nodes had no idle time, handshakes 
 - A crowd spreads its check of the status over 38 s.
 - A node that has signed for a submission admits it without a certificate. The early parts of an interrupted request have none.
 
+With those, five killed nodes gave the result at 22.4 s, with 2.25 connections a page, but **228** bids were lost in six uploads. Three were under way at the kill, and started again from their first submission, through the window.
+A node's `missing` now says whether the submission was announced, the client sends the others first, and it pipelines again after a node has stopped. In the model, those three uploads at ten carriers each and with two kinds of queue
+lost 410 bids before, 140 with the new order alone, and 30 with both. A fourth, which needs 1.8 s of its 2.95 s, still loses 22 to 38 of 140 bids, where it lost 53 to 68.
+
 **Copies in a backlog.** After the deadline a slow fetch used to end as `missing` without a consequence, and now it caused a copy. A node with a delay therefore asks for one only once its request to every live holder has failed.
 The price is that a censor which keeps sending other batches slowly can use up the period, in an overload that lasts as long. It won in the last 5 s before, too.
 

@@ -335,7 +335,8 @@ define_json! {
     pub struct Storage {
         /// Whether the node holds the submission.
         pub state: StorageState,
-        /// The batch in which the node has stored it.
+        /// The batch in which the node has stored it. If it is missing, the batch in which another node has
+        /// announced it, so that this node also admits it after the deadline.
         pub batch: Option<Digest>,
         /// Whether the node would admit the submission now.
         pub is_admitting: bool,

@@ -42,6 +42,8 @@ pub(super) struct SharedState {
     pub proven_delay: Duration,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
+    /// Whether a submission may need the uplink before the deadline, so that announced ones wait.
+    pub has_urgent_upload: bool,
     /// The silent nodes about which an earlier delivery has a pending query.
     pub suspected_nodes: NodeSet,
     pub created_at: Duration,

@@ -320,7 +320,7 @@ impl Delivery {
                 context.health.penalize_node(context.now, holder);
             }
             context.health.prefer_node(node);
-            self.target = Some(node);
+            (self.target, self.is_announced) = (Some(node), storage.batch.is_some());
         }
     }
 }

@@ -111,7 +111,10 @@ impl Delivery {
 
     /// Uploads to the next node once that is due. Returns whether a further request may be due at once.
     fn send_upload(&mut self, context: &mut Context, is_urgent: bool) -> bool {
-        if self.waits_for_window && !context.state.uplink.has_room_after(0) {
+        let is_deferred = self.is_announced
+            && context.state.has_urgent_upload
+            && (context.state.deadline).is_some_and(|deadline| !context.poll_deadline(deadline));
+        if is_deferred || self.waits_for_window && !context.state.uplink.has_room_after(0) {
             return false;
         }
         let copy_time = self.get_last_copy_time(context);

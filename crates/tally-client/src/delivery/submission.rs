@@ -39,6 +39,8 @@ pub(super) struct Delivery {
     /// Its arrival certificate, and the nodes that have been shown that.
     pub arrival: Option<String>,
     pub arrival_recipients: NodeSet,
+    /// Whether the node that gets the next upload has said that it also admits that after the deadline.
+    pub is_announced: bool,
     /// Whether a node has said that enough nodes hold it to keep the set open.
     pub is_replicated: bool,
     /// Whether the last node to say that it holds the submission had no quorum, but was not isolated.
@@ -83,6 +85,7 @@ impl Delivery {
             batch: None,
             arrival: None,
             arrival_recipients: NodeSet::default(),
+            is_announced: false,
             is_replicated: false,
             is_quorum_lost: false,
             may_be_held: false,
@@ -121,11 +124,23 @@ impl Delivery {
         }
     }
 
-    /// Returns whether its next request is an upload that only the window delays.
+    /// Returns whether its next request is an upload that only the window delays, and that the deadline applies to.
     pub fn is_unsent(&self) -> bool {
         (self.waits_for_window || !self.has_started)
             && (!self.may_be_held || self.target.is_some())
             && self.attempts.is_empty()
+            && !self.is_announced
+    }
+
+    /// Returns whether it may still need the uplink before the deadline.
+    pub fn is_urgent(&self) -> bool {
+        let is_acknowledged =
+            |attempt: &Attempt| attempt.is_upload() && attempt.acknowledged_at.is_some();
+        !(self.is_announced
+            || self.schedule.is_certified()
+            || self.holder.is_some()
+            || self.tracker.is_complete()
+            || self.attempts.iter().any(is_acknowledged))
     }
 
     /// Keeps `certificate` if it proves more than the last one. Returns `false` if it is invalid.

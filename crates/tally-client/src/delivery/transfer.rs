@@ -65,7 +65,7 @@ pub struct Transfer {
     pipelines: Vec<Pipeline>,
     /// The acknowledged ones whose preceding deliveries still wait, each with the time of its acknowledgement.
     admitted_pipelines: Vec<(Pipeline, Duration)>,
-    /// Whether one has failed. No further one is started then.
+    /// Whether one has failed at a node that is still connected. No further one is started then.
     has_pipeline_failed: bool,
     rate_probe: RateProbe,
     state: SharedState,
@@ -114,6 +114,7 @@ impl Transfer {
                 measurement: None,
                 proven_delay: Duration::ZERO,
                 is_closing: false,
+                has_urgent_upload: false,
                 suspected_nodes: NodeSet::default(),
                 created_at: now,
                 deadline: options.deadline,
@@ -307,12 +308,13 @@ impl Transfer {
         }
     }
 
-    fn requeue_failed_pipelines(&mut self) {
+    fn requeue_failed_pipelines(&mut self, now: Duration, health: &HealthTable) {
         self.pipelines.retain(|pipeline| {
             let is_in_flight = self.state.uplink.has_flight(pipeline.id);
             if !is_in_flight {
-                self.has_pipeline_failed = true;
                 let last = &mut self.deliveries[pipeline.last_index];
+                // A node that has stopped says nothing about the path to the next one.
+                self.has_pipeline_failed |= health.is_connected(now, pipeline.node);
                 last.waits_for_window = !last.attempts.iter().any(Attempt::is_upload);
                 self.queued.extend(&pipeline.preceding_indices);
                 self.queued.make_contiguous().sort_unstable();
@@ -357,6 +359,9 @@ impl Operation for Transfer {
         self.update_queued_size();
         self.yield_uplink(now, health);
         self.check_nodes(now, health);
+        self.requeue_failed_pipelines(now, health);
+        self.state.has_urgent_upload = (self.active.iter().chain(&self.queued))
+            .any(|index| self.deliveries[*index].is_urgent());
         let state = &mut self.state;
         let context = &mut Context { now, health, state };
         let has_timed_out = context.poll_deadline(self.ends_at);
@@ -370,7 +375,7 @@ impl Operation for Transfer {
         let (mut position, mut rank) = (0, 0);
         loop {
             if position == self.active.len() && !has_timed_out {
-                self.requeue_failed_pipelines();
+                self.requeue_failed_pipelines(now, health);
                 if is_final && !self.state.is_closing && !self.state.uplink.is_yielding {
                     self.start_pipelines(now, health, rank > 0);
                 }

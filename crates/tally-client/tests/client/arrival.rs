@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tally_protocol::NodeId;
 
+use crate::link::{Queueing, Uplink};
 use crate::model::{Fault, Run, Scenario, ms};
 
 const CARRIER_COUNT: usize = 60;
@@ -113,4 +114,33 @@ fn busy_nodes_get_one_question_for_each_submission_after_the_deadline() {
     // The first carrier asks earlier too, since its delay is not yet certified.
     let count = run.first_query_count;
     assert!(count <= run.reports.len() + 10, "{count}");
+}
+
+/// Each upload could end 1 s before the close, and its node is killed 2 s before that close.
+#[test]
+fn long_upload_whose_node_is_killed_continues_with_the_bids_that_it_had_not_announced() {
+    let mut lost_counts = Vec::new();
+    for (bid_count, kbit_per_second, close_ms) in
+        [(56, 1_000, 2_990), (106, 3_200, 2_540), (86, 2_800, 2_130)]
+    {
+        for queueing in [Queueing::FirstInFirstOut, Queueing::Fair] {
+            let mut scenario =
+                Scenario::new(10, ms(0)).with_fault(Fault::Killed, 5, ms(close_ms - 2_000));
+            (scenario.is_client_shared, scenario.bid_count) = (false, bid_count);
+            scenario.uplink = Some(Uplink {
+                kbit_per_second,
+                queueing,
+            });
+            (scenario.read_delay, scenario.backlog) = (ms(250), ms(5_000));
+            (scenario.commit_delay, scenario.options.first_node) = (ms(12_000), Some(NodeId(1)));
+            (scenario.close, scenario.options.deadline) = (ms(close_ms), Some(ms(close_ms)));
+            lost_counts.push(10 * bid_count - scenario.run().count_items(None));
+        }
+    }
+    // On the slowest uplink, the failover takes the time of up to one submission.
+    assert!(
+        lost_counts[..2].iter().all(|count| *count <= 20),
+        "{lost_counts:?}"
+    );
+    assert_eq!(lost_counts[2..], [0; 4]);
 }

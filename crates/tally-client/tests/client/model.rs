@@ -697,7 +697,8 @@ impl Model {
             .count();
         Storage {
             state,
-            batch: (state != StorageState::Missing).then_some(tally_protocol::Digest(id.0)),
+            batch: (state != StorageState::Missing || self.was_announced(id))
+                .then_some(tally_protocol::Digest(id.0)),
             is_admitting: self.is_admitting(now, node, id),
             has_quorum: !is_cut_off(node)
                 && cut_off_count <= 7
@@ -720,9 +721,20 @@ impl Model {
             }
     }
 
+    /// Returns whether a node that has stopped had announced the submission that starts with item `id`.
+    fn was_announced(&self, id: ItemId) -> bool {
+        let fault_at = self.scenario.fault_at;
+        let is_certified =
+            |node| (self.certified_at.get(&(id, node))).is_some_and(|time| *time <= fault_at);
+        (1..=self.scenario.faulty_count)
+            .map(NodeId)
+            .any(is_certified)
+    }
+
     fn is_admitting(&self, now: Duration, node: NodeId, id: ItemId) -> bool {
         now < self.scenario.close
-            || self.presented.contains(&(id, node)) && now < self.get_seal_time(id)
+            || (self.presented.contains(&(id, node)) || self.was_announced(id))
+                && now < self.get_seal_time(id)
     }
 
     /// Returns how many nodes sign the announcements of `node`.

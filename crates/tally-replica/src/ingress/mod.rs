@@ -267,7 +267,7 @@ impl Ingress {
         };
         Some(Storage {
             state,
-            batch: batch.map(|id| id.digest),
+            batch: batch.or(announced_batch).map(|id| id.digest),
             is_admitting: environment.close.is_admitting(waiter.kind)
                 || announced_batch.is_some_and(needs_copy)
                     && environment.close.is_readmitting(waiter.kind),
