@@ -56,7 +56,8 @@ A node's `missing` now says whether the submission was announced, the client sen
 lost 410 bids before, 140 with the new order alone, and 30 with both. A fourth, which needs 1.8 s of its 2.95 s, still loses 22 to 38 of 140 bids, where it lost 53 to 68.
 
 **Copies in a backlog.** After the deadline a slow fetch used to end as `missing` without a consequence, and now it caused a copy. A node with a delay therefore asks for one only once its request to every live holder has failed.
-The price is that a censor which keeps sending other batches slowly can use up the period, in an overload that lasts as long. It won in the last 5 s before, too.
+A censor that sends other batches slowly could then use up the period, as a model that reviewed this pointed out. So the rule ends 5 s before it, and a longer backlog gets some copies.
+The same review found that readmitted batches had no limit for each sender.
 
 ## What they replace
 

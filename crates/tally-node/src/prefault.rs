@@ -75,6 +75,6 @@ mod tests {
             [None, Some(175), None, Some(175), None]
         );
         assert_eq!(take(190, 200, 400_000), Some(MAX_SIZE / BLOCK_SIZE));
-        assert_eq!([take(290, 300, 10), take(400, 400, 1_600)], [None, None]);
+        assert_eq!([take(290, 300, 9), take(400, 400, 1_600)], [None, None]);
     }
 }

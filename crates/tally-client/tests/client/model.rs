@@ -709,10 +709,10 @@ impl Model {
 
     /// Returns when the set closes, as far as it concerns the submission that starts with item `id`.
     fn get_seal_time(&self, id: ItemId) -> Duration {
-        let nodes = self.committee.nodes();
-        let is_certified = nodes
-            .iter()
-            .any(|node| self.certified_at.contains_key(&(id, node)));
+        let is_certified = self.committee.nodes().iter().any(|node| {
+            let time = self.certified_at.get(&(id, node));
+            time.is_some_and(|time| self.count_arrival_signers(*time, node) >= 14)
+        });
         self.scenario.close
             + if is_certified {
                 MAX_SEAL_DELAY

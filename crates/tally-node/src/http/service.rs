@@ -1,6 +1,8 @@
 //! Measures whether the API serves clients, which the outage hold depends on (replication.md,
 //! section 5.3).
 
+use std::collections::HashSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +30,8 @@ struct Times {
     /// The reads of the current group, and the late ones among them.
     read_count: u32,
     late_read_count: u32,
+    /// The addresses of those, if they have limits of their own.
+    late_addresses: HashSet<IpAddr>,
 }
 
 /// Clones share the measurements.
@@ -44,17 +48,22 @@ impl ServiceMonitor {
     }
 
     /// Notes a read of a part of an upload that had waited for `age`. A client can make its own bytes
-    /// wait, so that counts only while the network threads are busy.
-    pub(super) fn record_read(&self, now: Instant, age: Duration) {
+    /// wait, so that counts only while the network threads are busy, and once a group for each `limited_address`.
+    pub(super) fn record_read(&self, now: Instant, age: Duration, limited_address: Option<IpAddr>) {
         let mut times = self.0.lock();
         let is_busy = times.busy_at.is_some_and(|time| now < time + MAX_DELAY);
+        let is_late = is_busy && age >= MAX_DELAY;
+        if is_late && limited_address.is_some_and(|address| !times.late_addresses.insert(address)) {
+            return;
+        }
         times.read_count += 1;
-        times.late_read_count += u32::from(is_busy && age >= MAX_DELAY);
+        times.late_read_count += u32::from(is_late);
         if times.read_count == READ_GROUP_SIZE {
             if 2 * times.late_read_count > READ_GROUP_SIZE {
                 times.behind_at = Some(now);
             }
             (times.read_count, times.late_read_count) = (0, 0);
+            times.late_addresses.clear();
         }
     }
 
@@ -89,15 +98,23 @@ mod tests {
 
     #[test]
     fn api_does_not_serve_while_busy_threads_read_most_uploads_late() {
-        for (turn_ms, late_count, expected) in
-            [(200, 129, false), (200, 128, true), (100, 256, true)]
-        {
+        for (turn_ms, late_count, address_count, expected) in [
+            (200, 129, 256, false),
+            (200, 128, 256, true),
+            (100, 256, 256, true),
+            (200, 256, 128, true),
+        ] {
             let (monitor, start) = (ServiceMonitor::default(), Instant::now());
             let now = start + Duration::from_millis(turn_ms);
             monitor.record_idle(start);
             monitor.record_idle(now);
             for index in 0..READ_GROUP_SIZE {
-                monitor.record_read(now, MAX_DELAY * u32::from(index < late_count));
+                let address = IpAddr::from((index % address_count).to_be_bytes());
+                monitor.record_read(
+                    now,
+                    MAX_DELAY * u32::from(index < late_count),
+                    Some(address),
+                );
             }
             assert_eq!(monitor.is_serving(now), expected);
             monitor.record_idle(now + MAX_DELAY);

@@ -95,7 +95,8 @@ impl AsyncRead for ClientSocket {
         self.charge_transfer(byte_count);
         let age = tally_os::get_receive_age(&self.socket);
         if byte_count >= MIN_UPLOAD_READ_SIZE {
-            self.service.record_read(Instant::now(), age);
+            self.service
+                .record_read(Instant::now(), age, self.connection.limited_address);
         }
         {
             let (mut activity, now) = (self.connection.activity.lock(), Instant::now());

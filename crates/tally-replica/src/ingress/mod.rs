@@ -72,6 +72,17 @@ pub(crate) struct Environment<'a> {
 }
 
 impl Environment<'_> {
+    /// Returns whether batch `id` is on its way, and a copy could still follow if it is not. A censor can
+    /// answer earlier requests slowly, so that none fails.
+    fn may_await_batch(&self, id: &BatchId) -> bool {
+        let close = &self.close;
+        close.now
+            < close
+                .expiry
+                .saturating_add(close.readmission_period * 3 / 4)
+            && self.mempool.is_arriving(id, self.peers.live())
+    }
+
     /// See [`Storage::is_lagging`]. The lack of a quorum alone is common to all nodes that can be reached.
     pub fn is_lagging(&self) -> bool {
         self.peers.is_isolated(self.context) || self.is_ready && self.is_resuming
@@ -250,10 +261,8 @@ impl Ingress {
         };
         let announced_batch = (self.readmission).find_batch(mempool, waiter.kind, &submission_id);
         // A copy of each batch in a backlog would double that.
-        let needs_copy = |id: BatchId| {
-            !(self.delay_certifier.has_delay(context)
-                && mempool.is_arriving(&id, environment.peers.live()))
-        };
+        let needs_copy =
+            |id| !(self.delay_certifier.has_delay(context) && environment.may_await_batch(&id));
         let state = if waiter.ids.iter().all(is_executed)
             || batch.into_iter().chain(announced_batch).any(is_replicated)
         {
@@ -515,7 +524,7 @@ impl Ingress {
         {
             let is_stranded = |batch: BatchId| {
                 environment.mempool.is_stranded(&batch, live)
-                    || is_sweep_due && !environment.mempool.is_arriving(&batch, live)
+                    || is_sweep_due && !environment.may_await_batch(&batch)
             };
             let waiters = std::mem::take(&mut self.waiters).into_iter();
             let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use tally_protocol::{Digest, ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
-use super::quota::Owner;
+use super::quota::{MAX_UNKNOWN_BATCHES, Owner};
 use crate::BatchId;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -26,8 +26,8 @@ struct Unordered {
     origin: Option<NodeId>,
     /// Whether an earlier run found the announcement in time.
     was_timely: bool,
-    /// Whether only an arrival certificate makes it timely.
-    is_readmitted: bool,
+    /// The node that has published it after the deadline, if only that makes it timely.
+    readmitted_by: Option<NodeId>,
     /// The owner of a batch that has arrived and was not stored.
     owner: Option<Owner>,
     certificate: PartialCertificate,
@@ -43,7 +43,7 @@ impl Unordered {
 
     fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
         view.is_timely(id, self.announced_at)
-            || (self.was_timely || self.is_readmitted) && view.is_collecting(id)
+            || (self.was_timely || self.readmitted_by.is_some()) && view.is_collecting(id)
     }
 }
 
@@ -55,6 +55,8 @@ pub(crate) struct Availability {
     orderable_count: u64,
     ordered: HashSet<BatchId>,
     closed_kinds: Vec<ItemKind>,
+    /// The number of unordered batches that each node has readmitted.
+    readmitted_counts: BTreeMap<NodeId, usize>,
 }
 
 impl Availability {
@@ -97,14 +99,23 @@ impl Availability {
         (entry.origin, entry.was_timely) = (Some(origin), true);
     }
 
-    /// Notes that `origin` has published `id` with the arrival certificate of its submission.
-    pub(super) fn mark_readmitted(&mut self, origin: NodeId, id: BatchId) {
+    /// Notes that `origin` has published `id`, whose submission was announced in time. Returns `false` if
+    /// too many such batches of `origin` are unordered.
+    pub(super) fn mark_readmitted(&mut self, origin: NodeId, id: BatchId) -> bool {
+        let count = self.readmitted_counts.entry(origin).or_default();
+        if *count >= MAX_UNKNOWN_BATCHES {
+            return false;
+        }
         let entry = self.unordered.entry(id).or_default();
-        (entry.origin, entry.is_readmitted) = (Some(origin), true);
+        if entry.readmitted_by.is_none() {
+            *count += 1;
+            (entry.origin, entry.readmitted_by) = (Some(origin), Some(origin));
+        }
+        true
     }
 
     pub(super) fn is_readmitted(&self, id: &BatchId) -> bool {
-        (self.unordered.get(id)).is_some_and(|entry| entry.is_readmitted)
+        (self.unordered.get(id)).is_some_and(|entry| entry.readmitted_by.is_some())
     }
 
     /// Notes that `origin` has announced `id` before acknowledging it, and returns whether `id` is new.
@@ -155,12 +166,14 @@ impl Availability {
     }
 
     fn remove(&mut self, id: &BatchId) {
-        if let Some(key) = self
-            .unordered
-            .remove(id)
-            .and_then(|entry| entry.orderable_key)
-        {
+        let Some(entry) = self.unordered.remove(id) else {
+            return;
+        };
+        if let Some(key) = entry.orderable_key {
             self.orderable.remove(&key);
+        }
+        if let Some(node) = entry.readmitted_by {
+            *self.readmitted_counts.entry(node).or_default() -= 1;
         }
     }
 
@@ -198,8 +211,8 @@ impl Availability {
         node: NodeId,
         id: &BatchId,
     ) -> bool {
-        // After the expiry, a repeated acknowledgement cannot make a batch timely again. No entry
-        // becomes timely then either, so the number that is kept stays bounded.
+        // After the expiry, a repeated acknowledgement cannot make a batch timely again. Only a limited
+        // number of readmitted ones become timely then, so the number that is kept stays bounded.
         let must_keep = self.is_timely(view, id) && !view.is_timely(id, None);
         let Some(entry) = self.unordered.get_mut(id) else {
             return false;

@@ -195,7 +195,9 @@ impl Mempool {
                         && certificate.verify(context.committee()) => {}
                 Some(_) => return,
             }
-            self.availability.mark_readmitted(sender, id);
+            if !self.availability.mark_readmitted(sender, id) {
+                return;
+            }
             if !self.store.contains(&id) {
                 self.announcement_log.add_announcement(context, sender, id);
             }

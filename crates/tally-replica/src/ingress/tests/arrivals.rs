@@ -237,3 +237,31 @@ fn node_that_has_signed_for_a_submission_needs_no_certificate() {
         assert_eq!(entry.node.has_stored(batch.id()), expected);
     }
 }
+
+#[test]
+fn one_peer_makes_a_limited_number_of_batches_timely() {
+    let mut entry = EntryNode::start_at(-1_000);
+    let submission = entry.create_submission(0);
+    let ids = Vec::from_iter((0..8_192).map(create_digest).chain([submission.id()]));
+    for ids in ids.chunks(4_096) {
+        let message = ArrivalMessage::Announce(create_announcement(ids));
+        entry.node.receive(ORIGIN, Message::Arrival(message));
+    }
+    entry.node.now.wall = CLOSE_TIME + Duration::from_secs(5);
+    entry.node.advance_time(6_000);
+    for (sender, ids, expected) in [(3, &ids[..], false), (4, &ids[8_192..], true)] {
+        for ids in ids.chunks(64) {
+            let batches = ids.iter().map(|id| ReadmittedBatch {
+                has_origin: true,
+                kind: ItemKind::Bid,
+                submission: *id,
+                certificate: None,
+            });
+            let message = ArrivalMessage::Readmit(batches.collect());
+            entry.node.receive(sender, Message::Arrival(message));
+        }
+        let batch = entry.node.sign_batch(sender, submission.clone());
+        entry.node.receive(sender, Message::Batch(batch.clone()));
+        assert_eq!(entry.node.has_stored(batch.id()), expected);
+    }
+}
