@@ -143,7 +143,7 @@ impl Replica {
         if let Some(shards) = &mut self.shards
             && report.round_id == self.context.round
         {
-            shards.handle_report(&mut self.context, shard, report);
+            shards.handle_report(&self.context, shard, report);
         }
     }
 

@@ -124,15 +124,10 @@ impl ShardTracker {
         self.hold_meter.as_ref().map(UptimeMeter::get_report)
     }
 
-    /// Takes the `report` of this firm's replica of `shard`, and relays its new decisions.
-    pub fn handle_report(&mut self, context: &mut Context, shard: ShardIndex, report: ShardReport) {
+    /// Takes the `report` of this firm's replica of `shard`.
+    pub fn handle_report(&mut self, context: &Context, shard: ShardIndex, report: ShardReport) {
         if shard.0 >= self.round.shard_count().get() {
             return;
-        }
-        for decision in report.close.iter().flat_map(CloseReport::list_decisions) {
-            if self.reported.insert((shard, decision)) {
-                context.publish_record(RecordBody::Decision(shard, decision));
-            }
         }
         for (kind, summary) in KINDS.into_iter().zip(&report.summaries) {
             (self.exchange).add_report(&self.round, SummaryId { shard, kind }, summary);
@@ -254,6 +249,7 @@ impl ShardTracker {
             });
         }
         let deadline = ledger.deadline()?;
+        self.relay_decisions(context, deadline);
         self.time_hold(context, log, ledger, deadline);
         let mut shards = self.round.list_shards();
         let uptime_ms = (self.get_uptime_report()).map_or(0, |report| report.quorum_uptime_ms);
@@ -273,6 +269,19 @@ impl ShardTracker {
             is_sealed: shards.all(|shard| self.is_sealed(context, shard, deadline)),
             quorum_uptime: Duration::from_millis(uptime_ms),
         })
+    }
+
+    /// Publishes the new decisions of the firm's replicas on `deadline`. With those on any other, a
+    /// compromised machine could use up this node's quota of records.
+    fn relay_decisions(&mut self, context: &mut Context, deadline: Deadline) {
+        for (&shard, (report, _)) in &self.reports {
+            let close = report.close.filter(|close| close.deadline == deadline);
+            for decision in close.iter().flat_map(CloseReport::list_decisions) {
+                if self.reported.insert((shard, decision)) {
+                    context.publish_record(RecordBody::Decision(shard, decision));
+                }
+            }
+        }
     }
 
     /// Counts the control log's time with a quorum during a hold. The hold does not run while a shard has not

@@ -55,7 +55,7 @@ impl Fixture {
     }
 
     fn receive_report(&mut self, shard: u8, report: ShardReport) {
-        (self.tracker).handle_report(&mut self.node.replica.context, ShardIndex(shard), report);
+        (self.tracker).handle_report(&self.node.replica.context, ShardIndex(shard), report);
     }
 
     fn relay_decision(&mut self, signers: RangeInclusive<u8>, shard: u8, decision: Decision) {
@@ -316,4 +316,34 @@ fn claims_stay_open_while_a_shard_that_has_not_sealed_them_is_silent() {
     assert!(is_open(&mut fixture));
     fixture.relay_decision(2..=8, 1, Decision::Sealed(kind, time));
     assert!(!is_open(&mut fixture));
+}
+
+#[test]
+fn only_decisions_on_the_control_logs_deadline_are_relayed_and_each_once() {
+    let mut fixture = Fixture::new();
+    let Deadline { kind, time } = fixture.deadline;
+    for (offset_ms, expected_count) in [(1, 0), (2, 0), (0, 2), (0, 0)] {
+        let time = Timestamp(time.0 + offset_ms);
+        let close = Some(CloseReport {
+            deadline: Deadline { kind, time },
+            admission_end: time,
+            outage: Outage::Confirmed,
+            is_sealed: true,
+            quorum_uptime: Duration::ZERO,
+        });
+        fixture.receive_report(
+            0,
+            ShardReport {
+                close,
+                ..ShardReport::default()
+            },
+        );
+        fixture.update_close();
+        let records = fixture.node.replica.context.take_records();
+        assert_eq!(
+            records.len(),
+            expected_count,
+            "{offset_ms} ms after the deadline"
+        );
+    }
 }
