@@ -110,11 +110,28 @@ faulted-in pages before the burst, and the earlier profiles were dominated by pa
 Several runs on separate machines suggested that the new client suffers more on a starved machine. With one of four generators stopped for 0.7 s in every 0.76 s around the close, it lost
 3,744 bids and 0.4.0 lost 4,155, and every bid had a verdict. That is one pair, and it does not explain the 9,321 bids without a verdict in one of those runs.
 
+## From 120,000 to 240,000
+
+These are one run each of 240,000 bids after 120,000 earlier ones, on the second machine at a load of 95 to 330, with priority for the nodes. The first row has [arrival certificates](arrival-certificates.md), and each includes those above it.
+
+| Change | Timely bids lost | Sent / payload | Connections a page |
+|---|---|---|---|
+| Before | 9,955 | 1.50 | 3.2 |
+| The heap is faulted in again 6 s before the close, and 75% more of it | 357 | 1.33 | 3.3 |
+| A large crowd opens one spare connection a page, in place of four | 16 | 1.24 | 2.5 |
+| An upload is judged by the kernel's time of its arrival, and clients are quieter after the deadline; two runs | 0; 0 | 1.17; 1.14 | 2.0; 2.0 |
+
+**The suspicion about the pages was right.** The resident memory grew by 390 MB during the burst, and page faults took 30% of the samples. After the change it grew by 25 MB.
+
+**The warm-ups** were 13,500 handshakes for each node in 5 s, and the nodes logged a stalled API before the burst had begun. Fewer for everybody would have lost the one bid of the test above. So the number follows the roster, and a page now checks its own node too, and replaces each that is silent for 1 s.
+
+**The time of arrival** comes from `TCP_INFO`, which no dependency wraps, so it takes one `unsafe` call. It is the time of the connection's last data, so a later request on that connection makes an upload look later than it was, and never earlier.
+
+**The cliff is now between 240,000 and 360,000.** At 360,000, two runs lost 32,361 and 41,205 bids, and were not held. The nodes' listen queues stalled only from the deadline on, which is no outage. The second run already counted a node that reads most uploads 600 ms late as not serving, but its
+generators were 0.9 s behind, so it shows nothing about that rule.
+
 ## What stands in the way
 
-- **Beyond the cliff the round is not held.** A node counts as serving while its listen queue empties, which it still does when uploads are read over a second late.
-- Such a node could judge an upload by the kernel's time of its last packet, and so have the grace period to read it. That was not built.
-- **Five nodes that are killed 2 s before the close** lost 0, 33 and 2,340 bids in three runs. Most of the 2,340 had been acknowledged, and were not uploaded again in time. The cause is
-  not traced. The quiet period gives such a bid no second holder, so it may contribute. Arrival certificates would let the carrier send it after the deadline.
+- **A hold beyond the cliff is not shown.**
 - On 2 vCPUs with five nodes paused, the others have no idle time, and a failover in the last 1.5 s can still be too slow.
-- The delivery code has no import cycle any more, but grew from 2,860 to 3,308 lines. The delay certificate, the holder check and the rate probe can go only once arrival certificates exist.
+- The delivery code has no import cycle any more, but grew from 2,860 to 3,506 lines. Arrival certificates [replaced](arrival-certificates.md#what-they-replace) only the holder check.
