@@ -22,6 +22,11 @@ Three guesses were wrong:
 
 A stored placement could name only machines that no longer exist, and then no answer would ever trigger a refresh. So the status returns to the coordinators once a blocking minority has failed.
 
+Two later findings:
+
+- **A caller that passed no round** got no verdict in a sharded round, although its bids counted. A model's check of the promises found that. The client now downloads the terms beside the first upload.
+- **Coordinators limited a run on separate machines,** because every page opened there before it moved. A page that has bid before now starts a later round at its last shard's machine. A first visit still starts at a coordinator.
+
 ## Own lanes first
 
 The overview's digest was one flat hash, so format 5 commits to groups of 8 summaries in a Merkle tree. A group has about as many bytes as the three levels of path that it saves.

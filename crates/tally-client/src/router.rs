@@ -176,7 +176,7 @@ impl Router {
             Call::Document(document) => match document.host {
                 DocumentHost::AnyMachine => home_shard,
                 DocumentHost::RoundMachine => {
-                    home_shard.filter(|_| home_round == Some(document.round))
+                    home_shard.filter(|_| home_round <= Some(document.round))
                 }
                 DocumentHost::Shard(shard) => Some(shard),
                 DocumentHost::Coordinator => None,
@@ -215,6 +215,13 @@ impl Router {
                 self.failed_nodes.insert(request.node);
             }
             return None;
+        }
+        // The home shard's machines are only a guess for a later round, which may not use them.
+        if let (Call::Document(document), Response::Error(error)) = (&request.call, response)
+            && (document.host, error.code) == (DocumentHost::RoundMachine, ErrorCode::NotAvailable)
+        {
+            self.home_shard
+                .take_if(|(round, _)| *round < document.round);
         }
         let is_due = match self.refreshed_at {
             None => self.home_shard.is_some() || !self.failed_nodes.is_empty(),

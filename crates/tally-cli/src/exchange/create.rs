@@ -1,5 +1,6 @@
 //! `tally exchange create`: builds a manifest from a lane sheet and the roster, and proposes it.
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -12,8 +13,8 @@ use tally_crypto::bid::award::LaneBounds;
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    AwardRule, BidderList, Lane, Manifest, Motion, Notice, Proposal, SignedProposal, Timestamp,
-    derive_award_secret, get_wall_time,
+    AwardRule, BidderList, Committee, Lane, Manifest, Member, Motion, Notice, Placements, Proposal,
+    ShardIndex, SignedProposal, Timestamp, derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster_sheet,
@@ -96,16 +97,34 @@ pub struct Arguments {
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Manifest::DEFAULT_GRACE_MS)]
     grace_ms: u32,
     /// The number of logs among which the carriers are divided, so that a firm can use more cores or
-    /// machines for one round [default: one for each 100,000 active carriers or part of that].
+    /// machines for one round [default: 1 for up to 100,000 active carriers. Above that, one for each
+    /// machine of a firm, or with one machine and in a dry run, one for each 100,000].
     #[arg(long, value_name = "COUNT", value_parser = parse_shard_count)]
     shards: Option<NonZeroU8>,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
 
-fn choose_shard_count(carrier_count: usize) -> NonZeroU8 {
-    let count = (carrier_count.div_ceil(CARRIERS_PER_SHARD)).min(Manifest::MAX_SHARDS.into());
+/// Every log has a fixed cost, and machines with unequal numbers of shards waste the others' capacity.
+fn choose_shard_count(carrier_count: usize, machine_count: usize) -> NonZeroU8 {
+    let count = match carrier_count.div_ceil(CARRIERS_PER_SHARD) {
+        2.. if machine_count > 1 => machine_count,
+        count => count,
+    };
+    let count = count.min(Manifest::MAX_SHARDS.into());
     NonZeroU8::new(count as u8).unwrap_or(NonZeroU8::MIN)
+}
+
+/// Returns the median number of machines on which a firm runs shards.
+fn count_machines(committee: &Committee, placements: &Placements) -> usize {
+    let count_own = |member: &Member| {
+        let shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
+        let keys = shards.map(|shard| placements.get_machine(member, shard).public_key);
+        BTreeSet::from_iter(keys).len()
+    };
+    let mut counts = Vec::from_iter(committee.file().members.iter().map(count_own));
+    counts.sort_unstable();
+    counts[counts.len() / 2]
 }
 
 pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
@@ -183,7 +202,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         step_count,
         award_rule: arguments.award_rule,
         bidder_list: arguments.bidder_list,
-        shard_count: (arguments.shards).unwrap_or_else(|| choose_shard_count(carrier_count)),
+        shard_count: (arguments.shards).unwrap_or_else(|| choose_shard_count(carrier_count, 1)),
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::from_iter(carriers),
@@ -344,6 +363,13 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             status = client.get_current_round().await.unwrap_or(status);
         }
         let round = status.round;
+        if arguments.shards.is_none() && manifest.shard_count.get() > 1 {
+            let machine_count =
+                count_machines(client.committee(), &client.download_placements().await?);
+            manifest.shard_count = choose_shard_count(manifest.carriers.len(), machine_count);
+            value["shard_count"] = json!(manifest.shard_count);
+            terms = format_terms(&manifest, manifest.close_time, suspended_count);
+        }
         manifest.award_key =
             derive_award_secret(client.committee(), &proposer.key, round).get_public_keys();
         value["manifest_digest"] = json!(manifest.get_digest());
@@ -428,9 +454,11 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
 #[cfg(test)]
 mod tests {
     #[test]
-    fn default_shard_count_follows_the_roster() {
+    fn default_shard_count_follows_the_roster_and_the_machines() {
         let carrier_counts = [5, 40_000, 100_000, 150_000, 400_000, 500_000];
-        let actual = carrier_counts.map(|count| super::choose_shard_count(count).get());
-        assert_eq!(actual, [1, 1, 1, 2, 4, 5]);
+        for (machine_count, expected) in [(1, [1, 1, 1, 2, 4, 5]), (3, [1, 1, 1, 3, 3, 3])] {
+            let choose = |count| super::choose_shard_count(count, machine_count).get();
+            assert_eq!(carrier_counts.map(choose), expected);
+        }
     }
 }

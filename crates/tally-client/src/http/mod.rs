@@ -38,7 +38,7 @@ use self::driver::Driver;
 use self::endpoint::BoxError;
 pub use self::endpoint::{Socket, SocketLayer};
 use self::pool::Pool;
-use self::routing::Connections;
+use self::routing::{Connections, ShardedRoundCache};
 pub use self::selection::SelectionRegister;
 pub use self::watcher::Watcher;
 use crate::request::parse_error;
@@ -189,7 +189,8 @@ pub struct SubmitOptions {
     pub is_resent: bool,
     /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
-    /// The submissions' round, for [`Transfer::set_round`]. A round with several shards needs it.
+    /// The submissions' round, for [`Transfer::set_round`]. Without it, the client downloads the round's
+    /// terms during its first upload, and starts again if the round has several shards.
     pub round: Option<Arc<VerifiedRound>>,
     /// The carrier's index in the roster, for [`Transfer::set_carrier_index`].
     pub carrier_index: Option<tally_protocol::CarrierIndex>,
@@ -221,6 +222,8 @@ struct Shared {
     placements_load: OnceCell<()>,
     /// Held during a download of the placements that `wrong_shard` has caused.
     refresh_lock: tokio::sync::Mutex<()>,
+    /// Separate clients share it.
+    sharded_round: Arc<ShardedRoundCache>,
     health: NodeHealth,
     /// For a [`Profile::Pooled`], the health of each shard's machines.
     shard_health: Vec<NodeHealth>,
@@ -236,7 +239,7 @@ impl Client {
     /// Does what [`Self::new`] does for any `profile`.
     pub fn with_profile(committee: Committee, profile: Profile) -> Result<Self, ClientError> {
         let (connections, router) = (Connections::new(&committee)?, Router::new(&committee));
-        let routing = (router, OnceCell::new());
+        let routing = (router, OnceCell::new(), Arc::default());
         Ok(Self::from_parts(committee, connections, routing, profile))
     }
 
@@ -244,7 +247,11 @@ impl Client {
     /// this one, and starts with its placements. Its sockets pass through `layer`.
     pub fn create_separate(&self, layer: Arc<dyn SocketLayer>) -> Self {
         let connections = self.0.connections.create_separate(layer);
-        let routing = (self.lock_router().clone(), self.0.placements_load.clone());
+        let routing = (
+            self.lock_router().clone(),
+            self.0.placements_load.clone(),
+            self.0.sharded_round.clone(),
+        );
         Self::from_parts(
             self.committee().clone(),
             connections,
@@ -256,7 +263,7 @@ impl Client {
     fn from_parts(
         committee: Committee,
         connections: Connections,
-        (router, placements_load): (Router, OnceCell<()>),
+        (router, placements_load, sharded_round): (Router, OnceCell<()>, Arc<ShardedRoundCache>),
         profile: Profile,
     ) -> Self {
         let create_health =
@@ -272,6 +279,7 @@ impl Client {
             connections,
             router: Mutex::new(router),
             placements_load,
+            sharded_round,
             refresh_lock: tokio::sync::Mutex::default(),
             created_at: Instant::now(),
         }))
@@ -317,6 +325,35 @@ impl Client {
     /// Does what [`Self::submit_all`] does. As soon as an item is accepted or refused, `on_verdict`
     /// gets the index of its submission and its index in that.
     pub async fn submit_with_progress(
+        &self,
+        submissions: Vec<Submission>,
+        options: SubmitOptions,
+        mut on_verdict: impl FnMut(usize, usize, &ItemReport),
+    ) -> Vec<Report> {
+        let (None, Some(first)) = (&options.round, submissions.first()) else {
+            return self.run_transfer(submissions, options, on_verdict).await;
+        };
+        // The upload does not wait for the terms, which a round with one shard does not need.
+        let sharded_round = self.wait_for_sharded_round(first.header().round, options.timeout);
+        let mut is_resent = options.is_resent;
+        let first_transfer = async {
+            is_resent = true;
+            (self.run_transfer(submissions.clone(), options.clone(), &mut on_verdict)).await
+        };
+        let round = tokio::select! {
+            biased;
+            Some(round) = sharded_round => Some(round),
+            reports = first_transfer => return reports,
+        };
+        let options = SubmitOptions {
+            round,
+            is_resent,
+            ..options
+        };
+        self.run_transfer(submissions, options, on_verdict).await
+    }
+
+    async fn run_transfer(
         &self,
         submissions: Vec<Submission>,
         options: SubmitOptions,

@@ -6,16 +6,22 @@ use std::time::Duration;
 
 use hyper::header::{ACCEPT_ENCODING, RETRY_AFTER};
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Committee, Machine, NodeId, PublicKey, ShardIndex, VerifiedRound};
+use tally_protocol::{
+    Committee, Machine, NodeId, Placements, PublicKey, RoundId, ShardIndex, VerifiedRound,
+};
+use tokio::sync::OnceCell;
 
 use super::body::{describe_error, read_body};
 use super::endpoint::{BoxError, Endpoint, EndpointFactory, SocketLayer};
 use super::pool::Pool;
 use super::{Client, ClientError};
-use crate::{NodeHealth, Refresh, Request, Response, Route, Router};
+use crate::{NodeHealth, Refresh, Request, Response, Route, Router, decode_round};
 
 /// How long an upload waits for the first placements. Without them, `wrong_shard` corrects its route.
 const PLACEMENTS_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The round of the last submission that came without one, and its terms if it has several shards.
+pub(super) type ShardedRoundCache = Mutex<(RoundId, Arc<OnceCell<Option<Arc<VerifiedRound>>>>)>;
 
 /// A value for each further machine, by its firm and its index in the firm's placement.
 #[derive(Debug)]
@@ -127,10 +133,36 @@ impl Client {
 
     /// Downloads the firms' placements, which can change between rounds. It ignores a failure.
     pub async fn reload_placements(&self) {
+        _ = tokio::time::timeout(PLACEMENTS_TIMEOUT, self.download_placements()).await;
+    }
+
+    /// Returns the firms' verified placements, after adding those of one node.
+    pub async fn download_placements(&self) -> Result<Placements, ClientError> {
         let document = self.lock_router().start_refresh(self.now());
         let add = |bytes: &[u8]| Ok(self.lock_router().add_placements(bytes, &self.0.health));
-        let download = self.download_document(document, None, add);
-        _ = tokio::time::timeout(PLACEMENTS_TIMEOUT, download).await;
+        self.download_document(document, None, add).await?;
+        Ok(self.lock_router().placements().clone())
+    }
+
+    /// Returns the terms of round `id`, unless it has one shard or no node serves them within `timeout`.
+    pub(super) async fn wait_for_sharded_round(
+        &self,
+        id: RoundId,
+        timeout: Duration,
+    ) -> Option<Arc<VerifiedRound>> {
+        let cell = {
+            let mut cache = (self.0.sharded_round.lock()).unwrap_or_else(PoisonError::into_inner);
+            if cache.0 != id {
+                *cache = (id, Arc::default());
+            }
+            cache.1.clone()
+        };
+        let decode = |bytes: &[u8]| {
+            let round = decode_round(self.committee(), id, bytes)?;
+            Ok((round.shard_count().get() > 1).then(|| Arc::new(round)))
+        };
+        let download = || self.get_document(id, "terms", Some(timeout), decode);
+        cell.get_or_try_init(download).await.ok()?.clone()
     }
 
     /// Returns the health of the machines that run `shard`, with the deadline that a watcher knows.

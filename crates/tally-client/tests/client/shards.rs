@@ -13,7 +13,8 @@ use axum::response::IntoResponse;
 use tally_client::{
     Call, Client, Document, NodeHealth, Request, Response, Router, SubmitOptions, Verdict,
 };
-use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode};
+use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode, OutcomesRequest};
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::*;
 use tokio::net::TcpListener;
 
@@ -114,6 +115,15 @@ async fn serve_request(
             Placements::default().encode().into_response()
         }
         (Placements::API_PATH, _) => firms.placements.encode().into_response(),
+        ("/v1/rounds/1/terms", _) => encode_versioned(firms.round.certified()).into_response(),
+        ("/v1/rounds/1/outcomes", 1) => {
+            let query: OutcomesRequest = serde_json::from_slice(&body).expect("a query");
+            Json(AnswersResponse::from(&accept_in_shard(
+                &firms.signers,
+                &query.ids,
+            )))
+            .into_response()
+        }
         ("/v1/submissions", 1) => {
             let submission = Submission::parse(body).expect("the client sends a submission");
             let answers = accept_in_shard(&firms.signers, &submission.header().item_ids);
@@ -208,6 +218,20 @@ async fn wrong_shard_moves_the_upload_to_the_same_firms_machine() {
 }
 
 #[tokio::test]
+async fn submission_without_its_round_gets_the_shards_receipt() {
+    let firms = start_firms(select_own_shard).await;
+    let client = Client::new(firms.round.committee().clone()).unwrap();
+    for seed in [1, 2] {
+        let submission = create_submission(firms.round.committee(), seed);
+        let report = client.submit(submission, SubmitOptions::default()).await;
+        assert!(
+            matches!(report.items[0].verdict, Verdict::Accepted(_)),
+            "{report:?}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn receipt_of_another_shard_or_of_the_coordinators_is_no_verdict() {
     fn select_other_shard(round: &VerifiedRound) -> &Committee {
         let own = round.get_carrier_shard(&get_carrier_key().public_key());
@@ -290,6 +314,7 @@ fn machines_get_only_the_documents_that_they_have() {
         (2, "carriers/key/notice", false),
         (2, "ending", false),
         (1, "terms", false),
+        (3, "terms", true),
     ] {
         let request = Request {
             node: NodeId(1),
@@ -299,4 +324,13 @@ fn machines_get_only_the_documents_that_they_have() {
         let actual = router.get_route(&request, None).machine.is_some();
         assert_eq!(actual, expected, "{resource} of round {round}");
     }
+    let request = Request {
+        node: NodeId(1),
+        call: Call::Document(Document::new(&committee, RoundId(3), "terms")),
+        sent_at: Duration::ZERO,
+    };
+    let route = router.get_route(&request, None);
+    let denial = Response::Error(ApiError::new(ErrorCode::NotAvailable, "it has one shard"));
+    router.handle_response(Duration::ZERO, (&request, &route), &denial);
+    assert_eq!(router.get_route(&request, None).machine, None);
 }
