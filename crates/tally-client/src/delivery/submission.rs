@@ -237,7 +237,13 @@ impl Delivery {
             false => (delivery.tried.union(delivery.polls.nodes))
                 .union(delivery.get_queried_nodes().union(skipped)),
         };
-        if get_excluded(self).union(refusing) == context.health.committee.nodes() {
+        // Other deliveries can renew a node's `retry_at` without end, so an idle one does not wait for it.
+        let nodes = context.health.committee.nodes();
+        let is_postponed = |node: &NodeId| {
+            self.attempts.is_empty() && context.health.get_record(*node).retry_at > context.now
+        };
+        let postponed: NodeSet = nodes.iter().filter(is_postponed).collect();
+        if get_excluded(self).union(refusing).union(postponed) == nodes {
             (self.tried, self.uploaded) = (self.rejecting, self.rejecting);
         }
         let excluded = get_excluded(self).union(refusing);

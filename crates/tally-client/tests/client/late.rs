@@ -368,3 +368,52 @@ fn cut_off_node_without_the_submission_does_not_delay_its_upload() {
         assert!(time < return_time + Duration::from_secs(4), "{time:?}");
     }
 }
+
+/// The carrier's other uploads keep renewing the `Retry-After` of the only node that has not been tried.
+#[test]
+fn unavailable_node_does_not_keep_the_others_from_being_asked_again() {
+    const RECOVERY_TIME: Duration = Duration::from_secs(60);
+    let committee = create_offline_committee();
+    let submission = create_submission(&committee, 0);
+    let ids = submission.header().item_ids.clone();
+    let options = DeliveryOptions {
+        timeout: 10 * RECOVERY_TIME,
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let mut transfer = Transfer::new(&committee, vec![submission], Duration::ZERO, options);
+    let mut now = Duration::ZERO;
+    let call = Call::Submit {
+        preceding: Vec::new(),
+        submission: create_submission(&committee, 1),
+        wait: Duration::ZERO,
+    };
+    let other_upload = Request {
+        node: ENTRY_NODE,
+        call,
+        sent_at: now,
+    };
+    while transfer.next_wakeup().is_some() {
+        health.handle_retry_after(now, &other_upload, "1");
+        for command in transfer.poll_commands(now, &health) {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let response = match request.call {
+                _ if now < RECOVERY_TIME => Response::Failed("refused".into()),
+                Call::Heartbeats => continue,
+                _ => Response::Answers(refuse_items(&committee, request.node, &ids, Reason::Late)),
+            };
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+        now += Duration::from_millis(10);
+    }
+    let reasons = Vec::from_iter(
+        transfer
+            .take_verdicts()
+            .map(|(_, _, item)| item.verdict.reason()),
+    );
+    assert_eq!(reasons, [Some(Reason::Late); 2]);
+    assert!(now < 2 * RECOVERY_TIME, "{now:?}");
+}
