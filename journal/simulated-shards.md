@@ -46,7 +46,10 @@ A model broke one rule at a time, and ran 16 of the named scenarios with shards.
 
 ## What the runs found
 
-**One fault of the product.** A firm's status showed exactly one shard's count (75 of 75 and 44) if its replica of the other shard ran, but was cut off from its log. The sum stood still only for a replica that was down.
+**Faults of the product.** A firm's status showed exactly one shard's count (75 of 75 and 44) if its replica of the other shard ran, but was cut off from its log. The sum stood still only for a replica that was down.
+
+A client sent nothing for 17 s with one of three refusals (seed 200272). It waited for the only node that it had not tried, whose retry time the carrier's
+other deliveries kept renewing. It now starts its next turn instead, if it has no request in flight. Without that condition, an urgent upload recursed until the stack overflowed.
 
 Reading the key generation found another before any run: a firm that missed it had no delegated key, and so no shard on a further machine. Such a firm now runs its shards with its coordinator.
 
@@ -60,3 +63,4 @@ The other failures of the first sweeps were faults of the model:
 | A summary before the close (646) | The round was cancelled, and no coordinator uses such a summary. |
 | A short claim period (101058) | A compromised shard made its coordinator seal early, and the checker took that seal for the period's end. |
 | A client did not fail over | It was held to an extension that its shard had not heard of. The round was held for that. |
+| The checker panicked (200956) | A cancelled round refused the made-up id of a rate probe. |

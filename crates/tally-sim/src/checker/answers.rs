@@ -332,7 +332,17 @@ impl Checker<'_> {
             signed.signer == node.node && signed.verify(self.get_committee(round, node.log)).is_ok()
         });
         let record = self.get_round_mut(round);
-        let (facts, model) = (&record.items[&id], &record.model);
+        let model = &record.model;
+        let Some(facts) = record.items.get(&id) else {
+            // A client's rate probe asks about an id that no item has.
+            require!(
+                Promise::P2,
+                reason == Reason::RoundCancelled && model.is_cancelled
+                    || reason == Reason::Late && model.is_closed,
+                "node {node} refuses the unused id {id:?} as {reason}"
+            );
+            return Ok(());
+        };
         let is_justified = signed.is_some_and(|signed| match &signed.statement.scope {
             RefusalScope::Submission(_, signed_reason) => {
                 *signed_reason == reason && facts.defect == Some(reason)
