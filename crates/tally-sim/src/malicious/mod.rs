@@ -13,6 +13,7 @@ mod early_seal;
 mod equivocating_leader;
 mod equivocating_origin;
 mod equivocating_voter;
+mod false_arrivals;
 mod false_complaint;
 mod false_directives;
 mod false_endorsement;
@@ -172,6 +173,8 @@ define_behaviours! {
     ARRIVALS = [
         /// Gives clients true arrival certificates, and withholds their submissions.
         certifying_censor::CertifyingCensor,
+        /// Announces submissions that do not exist, and readmits late bids with forged certificates.
+        false_arrivals::FalseArrivals,
     ]
     /// The behaviours that take effect only in a round with combiners.
     COMBINERS = [

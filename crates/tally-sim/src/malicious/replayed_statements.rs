@@ -1,5 +1,5 @@
 //! Sends the peers in each of its logs what honest nodes have sent it in its other logs: votes, seals,
-//! acknowledgements, batches, and signatures on outcomes and summaries.
+//! acknowledgements, batches, arrivals, and signatures on outcomes and summaries.
 
 use tally_protocol::NodeId;
 use tally_replica::Message;
@@ -20,6 +20,7 @@ impl Behaviour for ReplayedStatements {
                 | Message::Acknowledge(_)
                 | Message::Consensus(_)
                 | Message::Commit(_)
+                | Message::Arrival(_)
                 | Message::OutcomeSignatures(_)
                 | Message::SummarySignature { .. }
                 | Message::SummaryCertificate(_)

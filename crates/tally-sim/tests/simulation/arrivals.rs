@@ -1,5 +1,7 @@
 //! Bids that outlive the node that admitted them, by their arrival certificates.
 
+use std::num::NonZeroU8;
+
 use tally_protocol::NodeId;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Shares};
 use tally_sim::{Damage, Fault, MaliciousBehaviour, RoundPlan, Scenario, select_nodes};
@@ -75,4 +77,28 @@ fn censors_that_give_certificates_make_no_bid_of_the_last_second_late() {
         assert!(report.readmission_count > 0, "{report:?}");
         assert_eq!(report.counted_bid_count, report.admitted_bid_count);
     }
+}
+
+#[test]
+fn false_announcements_and_certificates_get_no_late_bid_counted() {
+    let cases = (0..3).flat_map(|seed| [1, 2].map(|shard_count| (seed, shard_count)));
+    run_cases(cases, |(seed, shard_count)| {
+        let mut scenario =
+            create_burst(seed).with_shards(NonZeroU8::new(shard_count).expect("it is not 0"));
+        scenario.rounds[0].carrier_count = 12;
+        scenario.malicious = [1, 2]
+            .map(|node| (NodeId(node), MaliciousBehaviour::FalseArrivals))
+            .into();
+        let report = run_to_result(&scenario);
+        assert!(
+            report.malicious_action_count > 0 && report.case_counts["late_bid_is_not_counted"] > 0,
+            "{report:?}"
+        );
+        // After the grace period, the drain awaits the absent submissions for 10 quiet periods.
+        let delay_ms = get_interval_ms(&report, Close, Shares);
+        assert!(
+            delay_ms < 12 * u64::from(scenario.grace_ms),
+            "{seed}: {delay_ms}"
+        );
+    });
 }

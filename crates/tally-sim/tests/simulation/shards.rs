@@ -298,6 +298,26 @@ fn replaced_machines_catch_up_before_the_set_is_closed() {
     assert!(report.guaranteed_bid_count > 0);
 }
 
+/// Neither log has a node to spare while they are down.
+#[test]
+fn firms_that_replace_two_machines_catch_up_before_the_set_is_closed() {
+    let replacement = lose_both_directories(select_nodes(1..=2));
+    let scenario = add_fault(
+        create_scenario(10, 7, 5, 2),
+        FIRST_SHARD,
+        -2_000..-500,
+        replacement.clone(),
+    );
+    let report = run_to_result(&add_fault(
+        scenario,
+        COORDINATOR,
+        -1_000..1_000,
+        replacement,
+    ));
+    assert_eq!((report.key_loss_count, report.skipped_round_count), (4, 0));
+    assert!(report.guaranteed_bid_count > 0);
+}
+
 /// From 1 s before the close on, the shard has a quorum only with the replaced machine.
 #[test]
 fn machine_with_an_empty_disk_catches_up_during_the_burst() {
