@@ -311,6 +311,8 @@ fn claim_period_is_still_suspended_after_a_release() {
     );
     let plan = &mut scenario.rounds[0];
     (plan.outage_hold_ms, plan.release_ms, plan.claim_period_ms) = (HOLD_MS, Some(8_000), 15_000);
+    // All of only five carriers can draw a time in the outage, and then no bid counts.
+    plan.carrier_count = 24;
     let duration_ms = get_interval_ms(&run_to_result(&scenario), Result, Checkpoint);
     assert!(duration_ms >= 33_000, "{duration_ms}");
 }
