@@ -15,7 +15,7 @@ They recompute item ids, shards, curves and clearing prices from the full archiv
 
 | Part | What ran | Faults |
 |---|---|---|
-| 62 replays: 18, 30 and 14 on the three builds | `testnet replay --history` with 4, 5 or 7 firms, 1 to 3 processes each, 2 to 4 shards, and 30 to 400 lanes. Each had 2,500 bids, plus late, duplicate, invalid and resent ones. `testnet check` followed. With pooled clients, a poller read every process's status and result. | 2 to 4 drawn from kills and pauses of a few or all firms' processes, splits, slow links, and wiped, rolled-back or torn directories, also with lost keys. They began before the close, or at the end of the grace period. In 10 runs, processes instead failed for good during a spike on links of 8 to 64 Mbit/s. |
+| 62 replays: 18, 30 and 14 on the three builds | `testnet replay --history` with 4, 5 or 7 firms, 1 to 3 processes each, 2 to 4 shards, and 30 to 400 lanes. Each had 2,500 bids, plus late, duplicate, invalid and resent ones. `testnet check` followed. With pooled clients, a poller read every process's status and result. | 2 to 4 drawn from kills and pauses of a few or all firms' processes, splits, slow links, and wiped, rolled-back or torn directories, also with lost keys. They began before the close, or at the end of the grace period. In 10 runs, processes instead failed for good during a spike on links of 8 to 24 Mbit/s. |
 | 9 whole rounds, two on 9befa655 | The documented commands, from `exchange create` to `carrier awards`, `recover` and `node export`. 4 firms had 3, 2, 2 and 1 machines, with 2 to 5 shards. 80 carriers used the service and 14 the command. About a quarter of the 160 lanes had 3 units. | A shard machine reduced to its key during bidding, during claims and after the end; a wiped coordinator; a wiped firm; a coordinator that missed key generation; a combiner paused at the close; all processes killed; an outage of one shard, with and without an extension; 3 of 4 coordinators down across the close |
 | 3 rounds of raw HTTP | Submissions that the script signed | Below |
 
