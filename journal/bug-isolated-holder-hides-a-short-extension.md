@@ -13,4 +13,6 @@ against 5 s if they are stopped, since each of them uses up a turn too. It would
 **Fix.** After the deadline, a client skips the nodes that have said that they are isolated, as long as the others can be a quorum, and asks those others every 3 s. They are down during such an outage, so no running node gets
 more queries. With another random order of the nodes, the old client had asked only isolated ones for 160 s, and timed out.
 
+The first version skipped them even after they had reconnected, and in seed 609 asked only two stopped nodes for 21 s. It now skips them only while its holder, which it polls, says that it is isolated.
+
 **Test.** `isolated_holder_does_not_delay_an_upload_after_an_extension`, which was the expected failure. It was not repeated on node processes.

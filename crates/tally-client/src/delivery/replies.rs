@@ -172,7 +172,10 @@ impl Delivery {
         {
             self.schedule.may_be_isolated = is_isolated
                 && (storage.is_admitting
-                    || self.schedule.get_skipped_nodes(context).contains(node))
+                    || self
+                        .schedule
+                        .get_skipped_nodes(context, self.holder)
+                        .contains(node))
                 && (!self.is_replicated || self.holder == Some(node));
         }
         // Without a quorum, the delay shows no overload, and a third node may have one.

@@ -73,7 +73,7 @@ impl AskSchedule {
     pub fn reset_intervals(&mut self, now: Duration) {
         (self.proven_delay, self.ask_times) = (Duration::ZERO, Some((now, now)));
         self.next_ask_at = self.next_ask_at.min(now + USUAL_DELAY);
-        self.protection = None;
+        (self.protection, self.isolated) = (None, NodeSet::default());
     }
 
     /// Notes a quorum's `certificate` of a submission that was first uploaded at `sent_at`.
@@ -168,9 +168,10 @@ impl AskSchedule {
     }
 
     /// Returns the isolated nodes if the deadline has passed and the others can be a quorum. Only those
-    /// others can then know of an extension.
-    pub fn get_skipped_nodes(&self, context: &Context) -> NodeSet {
-        let can_skip = self.isolated.len() < context.health.committee.blocking_minority();
+    /// others can then know of an extension. The `holder` must be one, since only its poll keeps that current.
+    pub fn get_skipped_nodes(&self, context: &Context, holder: Option<NodeId>) -> NodeSet {
+        let can_skip = self.isolated.len() < context.health.committee.blocking_minority()
+            && holder.is_some_and(|holder| self.isolated.contains(holder));
         match can_skip && context.is_overdue() {
             true => self.isolated,
             false => NodeSet::default(),

@@ -231,7 +231,7 @@ impl Delivery {
     /// Returns the next node for an upload or a query, once its `Retry-After` and the budget allow it.
     pub fn select_node(&mut self, context: &mut Context, is_upload: bool) -> Option<NodeId> {
         let refusing = self.tracker.get_refusing_nodes();
-        let skipped = self.schedule.get_skipped_nodes(context);
+        let skipped = self.schedule.get_skipped_nodes(context, self.holder);
         let get_excluded = |delivery: &Self| match is_upload {
             true => delivery.uploaded,
             false => (delivery.tried.union(delivery.polls.nodes))
