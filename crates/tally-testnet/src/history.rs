@@ -102,12 +102,14 @@ pub(crate) fn set_timelines(
     }
 }
 
-/// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now.
+/// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now. With
+/// `has_limited_links`, only a node's response shows when an upload had arrived.
 pub(crate) fn create_history(
     workload: &Workload,
     run: &Run,
     evidence: &[RowEvidence],
     stop_ms: f64,
+    has_limited_links: bool,
 ) -> History {
     let (round, close_time_ms) = (&run.round, run.record.close_time.0 as f64);
     let mut history = History::new(
@@ -127,11 +129,7 @@ pub(crate) fn create_history(
             ..Upload::not_before(upload.node, convert_time(upload.sent_after))
         };
         send.uploads = evidence.uploads.iter().map(convert_upload).collect();
-        if let Some(upload) = send
-            .uploads
-            .first_mut()
-            .filter(|_| run.record.crowd.is_none())
-        {
+        if let Some(upload) = send.uploads.first_mut().filter(|_| !has_limited_links) {
             let states = history
                 .get_timeline(history.get_carrier_log(send.carrier))
                 .get_states(upload.node, &(send.sent_at_ms..=0));

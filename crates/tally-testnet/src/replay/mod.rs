@@ -396,8 +396,15 @@ impl Replay<'_> {
         if run.result.is_some() {
             self.wait_for_lagging_nodes(run.round.id()).await;
         }
-        let mut history =
-            create_history(self.workload, run, &lock_mutex(&sender.evidence), stop_ms);
+        let has_limited_links =
+            self.options.crowd.is_separate() || self.options.local.node_mbit.is_some();
+        let mut history = create_history(
+            self.workload,
+            run,
+            &lock_mutex(&sender.evidence),
+            stop_ms,
+            has_limited_links,
+        );
         let round_id = run.round.id();
         history.result_holders = self.find_result_holders(round_id).await;
         let end_time_ms = monitor.find_phase_time(round_id.next(), Phase::AwaitingManifest);
