@@ -125,6 +125,12 @@ These are one run each of 240,000 bids after 120,000 earlier ones, on the second
 
 **The warm-ups** were 13,500 handshakes for each node in 5 s, and the nodes logged a stalled API before the burst had begun. Fewer for everybody would have lost the one bid of the test above. So the number follows the roster, and a page now checks its own node too, and replaces each that is silent for 1 s.
 
+One spare connection was too few. On separate machines with the brief's faults, that build lost 1,052 bids, where builds with four spares had lost 48 and 84. One page in 21 then has only paused nodes, and a handshake at a saturated node is slow.
+That cause is inferred, not traced. A crowd now opens two.
+
+In the same run the set closed 18 s after the last batch. I suspect uploads that were read just before the expiry, and so were timely at only a few nodes: with five paused, three that await a batch keep the set open. An upload now counts only if it is read
+within 1.3 s of the deadline, and a batch is timely at every node that has signed for it.
+
 **The time of arrival** comes from `TCP_INFO`, which no dependency wraps, so it takes one `unsafe` call. It is the time of the connection's last data, so a later request on that connection makes an upload look later than it was, and never earlier.
 
 **The cliff is now between 240,000 and 360,000.** At 360,000, two runs lost 32,361 and 41,205 bids, and were not held. The nodes' listen queues stalled only from the deadline on, which is no outage. The second run already counted a node that reads most uploads 600 ms late as not serving, but its

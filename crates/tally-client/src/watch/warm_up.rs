@@ -1,7 +1,7 @@
 //! Opens the connections that a failover just before the close has no time to open
 //! (journal/last-second-burst.md).
 //!
-//! A crowd's handshakes compete with its uploads. So a large one opens one spare connection a page, and
+//! A crowd's handshakes compete with its uploads. So a large one opens two spare connections a page, and
 //! another only for each node that does not answer.
 
 use std::time::Duration;
@@ -17,6 +17,8 @@ pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
 pub const WARM_NODE_COUNT: usize = 5;
 /// It does so at a random time up to this long before the close, within the nodes' idle timeout.
 const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
+/// With one spare connection, five paused nodes of 21 leave one page in 21 without a running node.
+const MIN_SPARE_COUNT: usize = 2;
 /// A node that has not answered after this time is avoided and replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -60,7 +62,7 @@ impl WarmUp {
         let (heard, silent): (Vec<_>, Vec<_>) =
             (self.nodes.iter()).partition(|node| health.get_record(*node).heard_at >= started_at);
         (silent.into_iter()).for_each(|node| health.mark_silent(now, node));
-        let spare_count = (MAX_WARM_UP_LEAD.div_duration_f64(spread) as usize).max(1);
+        let spare_count = (MAX_WARM_UP_LEAD.div_duration_f64(spread) as usize).max(MIN_SPARE_COUNT);
         let missing_count = spare_count.saturating_add(1).saturating_sub(heard.len());
         let mut due = NodeSet::default();
         for _ in 0..missing_count.min(WARM_NODE_COUNT - self.nodes.len()) {

@@ -32,6 +32,9 @@ use crate::network::run_sized_work;
 use crate::responder::{Acknowledgement, Responder};
 use crate::shards::Slot;
 
+/// An upload that is read later after the deadline could be announced in time to only a few peers, and those
+/// would await it for the whole drain. It leaves a third of the default `grace`.
+const MAX_RECEIVE_AGE: Duration = Duration::from_millis(1_300);
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
 const MAX_QUERY_SIZE: usize = 64 << 10;
@@ -123,7 +126,7 @@ fn encode_answers(answers: &Answers) -> Response {
 
 /// Returns a monotonic time by which all that has been read from `connection` had arrived.
 fn get_arrival_time(connection: &Connection) -> Duration {
-    let age = connection.get_receive_age();
+    let age = connection.get_receive_age().min(MAX_RECEIVE_AGE);
     get_now().monotonic.saturating_sub(age)
 }
 

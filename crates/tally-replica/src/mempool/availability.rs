@@ -93,7 +93,7 @@ impl Availability {
         !self.is_settled(id) && entry.is_timely(view, id)
     }
 
-    /// Notes that an earlier run heard `origin` announce `id` in time.
+    /// Notes that `origin` had announced `id` in time, to an earlier run or with its submissions.
     pub(super) fn restore_timely(&mut self, origin: NodeId, id: BatchId) {
         let entry = self.unordered.entry(id).or_default();
         (entry.origin, entry.was_timely) = (Some(origin), true);

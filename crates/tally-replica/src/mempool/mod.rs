@@ -442,6 +442,9 @@ impl Mempool {
     fn expect_batch(&mut self, context: &Context, view: &CloseView, holder: NodeId, id: BatchId) {
         let holders = self.availability.get_acknowledgers(&id);
         if holders.is_empty() && id.kind.is_some() {
+            if self.witness.contains(&id) {
+                self.availability.restore_timely(holder, id);
+            }
             self.announcement_log.add_announcement(context, holder, id);
         }
         if !holders.contains(holder) {

@@ -63,6 +63,10 @@ impl Witness {
         }
     }
 
+    pub fn contains(&self, id: &BatchId) -> bool {
+        self.batches.contains_key(id)
+    }
+
     pub fn close(&mut self, kind: ItemKind) {
         let ids = (self.batches.keys().copied()).filter(|id| id.kind == Some(kind));
         (Vec::from_iter(ids).iter()).for_each(|id| self.remove_batch(id));

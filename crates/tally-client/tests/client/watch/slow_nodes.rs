@@ -258,7 +258,7 @@ fn paused_and_outdated_nodes_delay_an_urgent_confirmation_by_under_a_second() {
 }
 
 #[test]
-fn page_of_a_crowd_opens_one_spare_connection_and_replaces_paused_nodes() {
+fn page_of_a_crowd_opens_two_spare_connections_and_replaces_paused_nodes() {
     for seed in 0..10 {
         for paused_count in 0..=2 {
             let mut harness = open_crowded_round(seed);
@@ -267,7 +267,7 @@ fn page_of_a_crowd_opens_one_spare_connection_and_replaces_paused_nodes() {
             let ranking = harness.health.rank_nodes(harness.now);
             let paused: NodeSet = ranking[..paused_count].iter().copied().collect();
             harness.watch_with_paused_nodes(CLOSE - ms(900), NodeSet::default(), paused, |_, _| {});
-            assert_eq!(harness.contacted.len(), 2 + paused_count, "{seed}");
+            assert_eq!(harness.contacted.len(), 3 + paused_count, "{seed}");
             let preferred = harness.health.rank_nodes(harness.now);
             assert_eq!(preferred[..2], ranking[paused_count..][..2], "{seed}");
         }

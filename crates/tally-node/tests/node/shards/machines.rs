@@ -122,6 +122,8 @@ async fn machine_restarts_and_issues_receipts_without_its_coordinator() {
         expected.iter().all(|line| metrics.contains(line))
     })
     .await;
+    // The timings exist from the first sample on.
+    wait_until(async || (network.get(COORDINATOR, "/v1/rounds/1/timings").await).is_ok()).await;
     let timings = network
         .get(COORDINATOR, "/v1/rounds/1/timings")
         .await

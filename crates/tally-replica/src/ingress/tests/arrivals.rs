@@ -265,3 +265,19 @@ fn one_peer_makes_a_limited_number_of_batches_timely() {
         assert_eq!(entry.node.has_stored(batch.id()), expected);
     }
 }
+
+#[test]
+fn batch_that_this_node_has_signed_for_is_timely_if_its_acknowledgement_is_late() {
+    let mut entry = EntryNode::start_at(GRACE_MS as i64 - 1);
+    let submissions = [0, 1].map(|lane| entry.create_submission(lane));
+    let message = ArrivalMessage::Announce(create_announcement(&[submissions[0].id()]));
+    entry.node.receive(ORIGIN, Message::Arrival(message));
+    entry.node.now.wall = CLOSE_TIME + Duration::from_secs(3);
+    entry.node.advance_time(1_000);
+    for (submission, expected) in submissions.into_iter().zip([true, false]) {
+        let batch = entry.node.sign_batch(ORIGIN, submission);
+        entry.node.acknowledge(ORIGIN..=ORIGIN, batch.id());
+        entry.node.receive(ORIGIN, Message::Batch(batch.clone()));
+        assert_eq!(entry.node.has_stored(batch.id()), expected);
+    }
+}
