@@ -121,6 +121,8 @@ fn replay_gives_each_kind_of_row_its_outcome() {
         serde_json::from_str::<Value>(&workspace.read_text("run/summary.json")).unwrap()
     );
     assert_eq!(summary["on_time_uncounted"], 0);
+    let record: Value = serde_json::from_str(&workspace.read_text("run/run.json")).unwrap();
+    assert_eq!(record["timeline"]["initial"][3]["process"], "running");
     for name in [
         "receipt_p50_ms",
         "receipt_p99_ms",

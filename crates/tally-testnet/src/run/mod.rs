@@ -23,6 +23,7 @@ pub struct RunRecord {
     /// The close, including extensions.
     pub close_time: Timestamp,
     /// The carriers that were sent.
+    #[serde(rename = "shard")]
     pub generator: Generator,
     /// The largest offset of a node's clock that is not in `timelines`.
     pub clock_skew_ms: u32,
@@ -46,6 +47,7 @@ pub struct RunRecord {
     /// What a node last said that the round is waiting for.
     pub delay_reason: Option<String>,
     /// The applied faults of each process index that has a log. It is empty if they are unknown.
+    #[serde(flatten, with = "timeline_fields")]
     pub timelines: Vec<Timeline>,
     /// Why the archive could not be downloaded.
     pub archive_error: Option<String>,
@@ -76,5 +78,35 @@ impl Run {
         (self.record.timelines.iter())
             .flat_map(|timeline| timeline.list_conditions(start_ms, start_ms + 1e3))
             .all(|conditions| conditions.find_quorum(threshold).is_some())
+    }
+}
+
+/// `run.json` has the first process's faults as `timeline`, and those of the others as `further_timelines`.
+mod timeline_fields {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::timeline::Timeline;
+
+    #[derive(Serialize, Deserialize)]
+    struct Fields {
+        timeline: Option<Timeline>,
+        #[serde(default)]
+        further_timelines: Vec<Timeline>,
+    }
+
+    pub fn serialize<S: Serializer>(all: &[Timeline], serializer: S) -> Result<S::Ok, S::Error> {
+        let mut timelines = all.iter().cloned();
+        let fields = Fields {
+            timeline: timelines.next(),
+            further_timelines: timelines.collect(),
+        };
+        fields.serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Timeline>, D::Error> {
+        let fields = Fields::deserialize(input)?;
+        Ok(Vec::from_iter(
+            fields.timeline.into_iter().chain(fields.further_timelines),
+        ))
     }
 }
