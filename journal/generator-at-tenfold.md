@@ -42,7 +42,7 @@ The two builds ran once each, side by side on their own machines. The host withh
 | Memory of the five | 12.5 GiB | 7.3 GiB |
 | From the result until every page has it | 20 to 25 s | 8 to 21 s |
 
-So 20 such machines can send the round, and encrypt it in a minute. The whole round was not run, since it does not fit on a node's disk.
+So 20 such machines can send the round, and encrypt it in a minute. The whole round did not fit on one node's disk, and [ran later](scaling-by-machines.md#tenfold) on three machines a firm.
 
 ## What remains
 

@@ -5,3 +5,72 @@
 With 21 firms, how does the highest rate with a p99 under 1 s grow from one to two and four machines a firm, and what limits it?
 The target is 3.2 times for four. One machine cannot answer it: 84 processes with 2 vCPUs each need 168 cores, and local processes pay nothing for a network.
 The smallest cluster that answers it has those 84 machines, added in two steps, and six generators' machines with 8 vCPUs.
+
+## Method
+
+It is that of [the time table](time-table.md), with the build `d4a4b5e5`, one shard a machine and one run a row. Each rate lasts 30 s on 3,000 lanes, with one carrier for 20 bids.
+All pages open in the first 23 s. A firm's machines are in one site, and so 30 ms from each other. All curves equalled the plaintext sums, and the archives were not audited.
+
+| Machines | Bids/s | p50; p99, s | Lost | Set closed | Result for 50%, 90%, all | Connections a page |
+|---|---|---|---|---|---|---|
+| 1 | 5,000 | 0.41; **0.98** | 0 | 2.3 | 2.9, 2.9, 2.9 | 1.7 |
+| 1 | 6,500 | 0.48; 1.33 | 0 | 2.3 | 3.0, 3.0, 3.2 | 1.8 |
+| 1, with `72666e65` | 6,500 | 0.45; 1.19 | 0 | 2.3 | 2.9, 2.9, 3.0 | 1.8 |
+| 1 | 8,000 | 7.0; 12.7 | 0 | 3.9 | 8.1, 11.5, 12.3 | 3.0 |
+| 1, with `a911f7c6`, on other machines | 8,000 | 3.8; 7.2 | 0 | 2.3 | 4.2, 10.0, later | 2.0 |
+| 2 | 10,000 | 0.43; 1.15 | 0 | 2.6 | 3.6, 3.6, 3.6 | 2.3 |
+| 2 | 11,500 | 0.52; 1.59 | 0 | 2.5 | 3.8, 4.4, 6.6 | 2.5 |
+| 2 | 13,000 | 2.2; 10.6 | 0 | 2.9 | 6.8, 11.9, 13.3 | 3.3 |
+| 4 | 16,000 | 0.40; 2.6 | 0 | 2.5 | 3.8, 3.8, 3.8 | 2.5 |
+| 4 | 18,000 | 0.43; 1.56 | 0 | 2.6 | 4.1, 4.2, 7.8 | 2.7 |
+| 4 | 20,000 | 0.48; 3.7 | **381** | 2.6 | 4.3, 5.2, 9.4 | 3.0 |
+
+In all three runs with four machines, one generators' machine lost 4 to 6 of its 8 vCPUs to its host for a second or more, also after it was replaced. The 381 were all lost on that machine.
+One generator on each of the other five machines had a p99 of 0.9 to 1.2 s at 16,000, 1.2 to 1.9 s at 18,000, and 3.3 to 3.7 s at 20,000. So the last figure is the nodes'.
+
+**The target is missed.** Only one machine at 5,000 bids/s had a p99 under 1 s. At a p99 of up to 1.6 s the rates are 6,500, 11,500 and 18,000, which is 1.8 and 2.8 times.
+
+| The last 25 s, median vCPUs of 2 | Workers | API | Peers | Replica | Outside | Steal | Idle | Mbit/s in | Requests/s |
+|---|---|---|---|---|---|---|---|---|---|
+| One machine at 5,000 | 0.45 | 0.09 | 0.10 | 0.14 | 0.49 | 0.03 | 0.67 | 144 | 109 |
+| One at 6,500 | 0.57 | 0.11 | 0.11 | 0.14 | 0.57 | 0.10 | 0.29 | 186 | 149 |
+| Two at 10,000, the coordinator's | 0.46 | 0.10 | 0.12 | 0.15 | 0.59 | 0.09 | 0.42 | 148 | 120 |
+| The other | 0.46 | 0.08 | 0.11 | 0.14 | 0.50 | 0.03 | 0.60 | 145 | 70 |
+| Four at 20,000, the coordinator's | 0.46 | 0.15 | 0.13 | 0.15 | 0.69 | 0.21 | **0.08** | 142 | **193** |
+| The others | 0.46 | 0.08 | 0.11 | 0.14 | 0.55 | 0.05 | 0.55 | 147 | 71 |
+
+## What limits it
+
+- **The shards scale.** At 5,000 bids/s a machine, a further machine spends what a single one does.
+- **The coordinator's machine saturates first.** It runs a full shard, and every page also opens there: a handshake, the status, the terms and its roster entry. That load grows with the total rate.
+  The test exaggerates it, since Thursday's pages open over two minutes. A returning page now starts at its shard's machine, but the generator models only first visits, so that gain is unmeasured.
+- **A p99 of 1 s is near the floor** of these machines. Thursday has 1.0 to 1.2 s with a third of each machine idle, so the rate at exactly 1 s says little.
+- Not tried: fewer shards on the coordinator's machine, several shards in one process, and four machines with 8 vCPUs.
+
+## Tenfold
+
+The question: does the round of 8,000,000 bids and 400,000 pages meet its targets on three machines of 8 vCPUs a firm? It ran once, with `a911f7c6`, three shards and seed 7101.
+Twenty machines ran five generators each. All 30,000 curves equalled the plaintext sums. The archive was not audited, because it exceeds a machine's disk, and nobody declared.
+
+| Lost | Receipt p50; p99 | Every proof checked | Set closed | Totals decoded | Result for 50%, 90%, all | Limit | Sent / payload |
+|---|---|---|---|---|---|---|---|
+| **0** | 0.40; **1.01** | 0.6 | 2.7 | 7.2 | **7.3,** 7.6, 8.0 | 2.6 | 1.05 |
+
+The limit is the grace and 0.6 s of messages, since there was no backlog. It does not count decryption. Another 7,540 bids started too late for their uplinks.
+
+| Median vCPUs of 8 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in; out | Requests/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The last 120 s, the coordinator's machine | 1.72 | 0.44 | 0.25 | 0.22 | 1.30 | 0.29 | **3.80** | 6% | 564; 718 | 710 |
+| The others | 1.72 | 0.35 | 0.24 | 0.20 | 1.13 | 0.11 | **3.97** | 7% | 560; 556 | 488 |
+| Until the closed set, the coordinator's | 0.76 | 0.38 | 0.29 | 0.09 | 1.37 | 0.11 | **4.73** | 2% | 502; 195 | 3,974 |
+| The others | 0.73 | 0.33 | 0.06 | 0.06 | 1.05 | 0.06 | **5.63** | 1% | 22; 432 | 3,861 |
+| Until the result, the coordinator's | **4.00** | 0.21 | 0.22 | 0.22 | 0.82 | 0.15 | 2.13 | 8% | 339; 357 | 1,640 |
+| The others | 0.00 | 0.20 | 0.03 | 0.03 | 0.50 | 0.03 | **7.25** | 0% | 6; 65 | 1,104 |
+
+- **The burst leaves half of each machine idle.** A coordinator's process needs 3.3 GiB.
+- **Decryption takes 4.6 s, on one machine of the three.** Its jobs there last 7.6 s for `create_shares`, 5.9 for `sum_lanes`, 5.1 for `decrypt_totals` and 3.5 for `weigh_totals`, summed over the threads.
+  The other machines wait, and the tail is only 0.4 s.
+- **Pages.** On the 17 generators' machines that finished normally, the median page had its own lanes 3.1 s after the median node, and 99% within 11 s. They opened 2.0 connections each.
+  Three machines lost over 4 vCPUs to their hosts. On two of them 17,709 pages had no result when I stopped the nodes, 110 s after the close, although all their bids had verdicts.
+  That resembles [the earlier collapse](time-table.md#invalid-runs-and-a-wrong-first-reading) of a starved machine, and is not traced.
+- The generators' estimate of their encryption was too low, so they extended the round. Generator 1 had the keys 9.5 s after its proposal.

@@ -176,3 +176,56 @@ connections each, against 2.7 in a valid run. So the clients' reconnections prob
 
 Do arrival certificates end the losses of Last-second with paused and with killed nodes, and is Thursday as fast as before them and before shards?
 It needs the same 21 nodes with 2 vCPUs, and at least six generators' machines.
+
+## The third table: arrival certificates
+
+Last-second has seed 5101, and six generators' machines. The same five nodes are killed or paused in every run. Each row is one run, on four sets of machines: one for the first build, one for the second,
+one for the next two, and one for the last. No result was held, and all 3,000 curves equalled the plaintext sums in each run. The limit is 8.2 s.
+
+| Build | What it added | Fault | Lost | Set closed | Every bid decided, 50% | Result for 50%, 90%, all | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|
+| `d4a4b5e5` | Arrival certificates | None | 0 | 8.8 | 15.3 | 17.8, 22.7, 24.8 | 1.15; 2.7 |
+| | | Killed | **33** | 22.4 | 34.8 | **45.3,** 45.9, 52.7 | 1.53; **8.9** |
+| | | Paused | **48** | 15.2 | 26.9 | **35.8,** 41.8, 42.1 | 1.51; **6.0** |
+| `a911f7c6` | Quiet clients after the deadline, one spare connection | None | 0 | 7.5 | 13.4 | 15.4, 20.3, 27.7 | 1.13; 2.0 |
+| | | Killed | **228** | 13.4 | 18.9 | 22.3, 23.5, 37.0 | 1.24; 2.3 |
+| `dc713d1e` | The kernel's arrival time | None | 0 | 7.7 | 14.5 | 16.6, 22.0, 22.8 | 1.13; 2.2 |
+| | | Killed | 0 | 17.2 | 19.2 | 23.5, 24.4, 29.6 | 1.22; 2.6 |
+| | | Paused | **1,052** | **39.9** | 20.9 | 42.3, 42.3, 42.3 | 1.32; 3.6 |
+| `237ad8e1` | Unannounced bids first, after a node stops | None | 0 | 7.2 | 13.7 | 16.5, 21.5, 22.7 | 1.12; 1.8 |
+| | | Killed | **77** | 13.3 | 16.9 | 20.4, 20.4, 23.5 | 1.21; 1.8 |
+| | | Paused | **92** | 10.1 | 17.6 | 23.4, 25.4, 29.2 | 1.27; 2.4 |
+| `08143ad5` | Two spare connections, time to announce a late read | None | 0 | 6.7 | 12.4 | **14.3,** 19.2, 21.8 | 1.11; 2.3 |
+| | | Killed | 0 | 13.1 | 16.3 | **19.2,** 19.2, 24.3 | 1.19; 2.0 |
+| | | Paused | **131** | 11.5 | 18.0 | **21.9,** 21.9, 21.9 | 1.24; 1.9 |
+
+Killed nodes lost 0 to 228 bids, and paused ones 48 to 1,052, with no trend. So one run cannot show what a change gained, and a 0 does not show that the loss has ended.
+Of the 92, 57 were on a generators' machine with 4 vCPUs of steal. In the last row two such machines had over 2.
+
+| Window with `08143ad5`, median vCPUs of 2 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| No fault, the last 4 s | 0.41 | 0.24 | 0.08 | 0.16 | **0.75** | 0.29 | 0.02 | 4% | 130 | 552 | 2,109 |
+| Until the closed set, at 6.7 | 0.44 | 0.10 | 0.23 | 0.14 | **0.70** | 0.33 | 0.00 | 8% | 589 | 713 | 4,130 |
+| Until the result, at 19.2 | **0.81** | 0.17 | 0.05 | 0.07 | 0.50 | 0.19 | 0.10 | 4% | 71 | 567 | 9,836 |
+| Paused, the last 4 s | 0.39 | 0.29 | 0.06 | 0.15 | **0.73** | 0.33 | 0.01 | 4% | 117 | 916 | 1,468 |
+| Until the closed set, at 11.6 | 0.46 | 0.17 | 0.20 | 0.13 | **0.65** | 0.30 | 0.00 | 10% | 346 | 925 | 4,891 |
+| Until the result, at 21.9 | **0.79** | 0.18 | 0.04 | 0.07 | 0.42 | 0.17 | 0.30 | 2% | 12 | 691 | 9,124 |
+
+Thursday has seed 5104, and lost nothing. The first two rows ran on the same machines.
+
+| Build | Receipt p50; p99 | Set closed | Result for 50%, 90%, all | Workers in the burst, vCPUs |
+|---|---|---|---|---|
+| `72666e65`, before certificates and shards | 0.38; 1.00 | 2.3 | 3.7, 3.7, 3.7 | 0.40 |
+| `d4a4b5e5` | 0.41; 1.24 | 2.3 | 3.7, 3.8, 4.0 | 0.44 |
+| `237ad8e1` | 0.38; 1.19 | 2.3 | 3.6, 3.6, 7.7 | 0.41 |
+
+The result is as fast as before. The p99 may be worse: it was also higher at [a steady 6,500 bids/s](scaling-by-machines.md), but the second table has 1.17 s for an old build. That needs three alternating runs.
+
+### What stands in the way
+
+- **Faults at the peak still lose timely bids, without a hold.** Every one was refused as `late`. Most are the ends of long uploads, of which the start counted. With killed nodes those were in progress at the kill, on links of 1 to 3 Mbit/s.
+  With paused nodes, uploads on links of over 30 Mbit/s lost their ends too. No upload was traced, so its nodes and retries are unknown.
+- **The first build's clients overloaded the nodes.** With killed nodes, a node answered 355 outcome queries a second in the drain, against 140 without a fault, and accepted connections late for 29 s. Its workers got 0.29 vCPUs.
+- **Last-second is at 1.7 times its limit, and the machines are busy** from the spike to the result. The kernel, the tunnel and the host take half of each until the set closes.
+- **The last nodes are slower machines.** With `237ad8e1` they spent 17 CPU seconds in their workers against 13 to 16, and were never idle. Thursday's last node spent 68 against 50.
+- Marketplace and uneven traffic were not run again.
