@@ -59,6 +59,18 @@ lost 410 bids before, 140 with the new order alone, and 30 with both. A fourth, 
 A censor that sends other batches slowly could then use up the period, as a model that reviewed this pointed out. So the rule ends 5 s before it, and a longer backlog gets some copies.
 The same review found that readmitted batches had no limit for each sender.
 
+## Result
+
+One run each, with `08143ad5`. [The time table](time-table.md) has the other builds, whose losses vary widely.
+
+| Fault | Lost | Result | Sent / payload | Connections a page |
+|---|---|---|---|---|
+| None | 0 | 14.4 s | 1.11 | 2.3 |
+| Five killed | 0 | 19.3 s | 1.19 | 2.0 |
+| The brief's | **131** | 22.0 s | 1.24 | 1.9 |
+
+The 131 were the ends of three long uploads, two of them on fast uplinks. No certificate covers bytes that no node has had, and the cause of their delay is not traced.
+
 ## What they replace
 
 | Mechanism | Outcome |

@@ -126,18 +126,29 @@ These are one run each of 240,000 bids after 120,000 earlier ones, on the second
 **The warm-ups** were 13,500 handshakes for each node in 5 s, and the nodes logged a stalled API before the burst had begun. Fewer for everybody would have lost the one bid of the test above. So the number follows the roster, and a page now checks its own node too, and replaces each that is silent for 1 s.
 
 One spare connection was too few. On separate machines with the brief's faults, that build lost 1,052 bids, where builds with four spares had lost 48 and 84. One page in 21 then has only paused nodes, and a handshake at a saturated node is slow.
-That cause is inferred, not traced. A crowd now opens two.
+That cause is inferred, not traced, and the next build lost only 92 with one spare. A crowd now opens two, and then lost 131.
 
 In the same run the set closed 18 s after the last batch. I suspect uploads that were read just before the expiry, and so were timely at only a few nodes: with five paused, three that await a batch keep the set open. An upload now counts only if it is read
 within 1.3 s of the deadline, and a batch is timely at every node that has signed for it.
 
 **The time of arrival** comes from `TCP_INFO`, which no dependency wraps, so it takes one `unsafe` call. It is the time of the connection's last data, so a later request on that connection makes an upload look later than it was, and never earlier.
 
-**The cliff is now between 240,000 and 360,000.** At 360,000, two runs lost 32,361 and 41,205 bids, and were not held. The nodes' listen queues stalled only from the deadline on, which is no outage. The second run already counted a node that reads most uploads 600 ms late as not serving, but its
+**On the second machine, the cliff is now between 240,000 and 360,000.** At 360,000, two runs lost 32,361 and 41,205 bids, and were not held. The nodes' listen queues stalled only from the deadline on, which is no outage. The second run already counted a node that reads most uploads 600 ms late as not serving, but its
 generators were 0.9 s behind, so it shows nothing about that rule.
+
+**The first machine** is slower, and its cliff is still below 240,000. The builds alternated there, with seeds 1 to 3. The new one has one spare connection.
+
+| Build | Burst | Timely bids lost | Sent / payload | Result, s |
+|---|---|---|---|---|
+| 0.4.0 | 120,000 | 35,324; 107,405; 25,154 | 2.02 to 3.47 | 17, 21, 19 |
+| `df17e7e5` | 120,000 | **0; 0; 0** | 1.11 to 1.15 | 32, 19, 18 |
+| 0.4.0 | 240,000 | 139,994; 102,754; 153,095 | 2.74 to 3.32 | 32, 69, 26 |
+| `df17e7e5` | 240,000 | **258; 6,877; 1,384** | 1.28 to 1.61 | 42, 70, 46 |
+
+That is no better than `9d4dd55c` was there. No result was held, nor was any of three at 400,000, which lost 56,623 to 110,761 bids with generators that were 0.5 to 1 s behind. So the rule about late reads has not yet held a round.
 
 ## What stands in the way
 
-- **A hold beyond the cliff is not shown.**
+- **Beyond the cliff the round is not held.** The nodes count as not serving only from about the deadline on, and an outage needs over 1 s before it.
 - On 2 vCPUs with five nodes paused, the others have no idle time, and a failover in the last 1.5 s can still be too slow.
 - The delivery code has no import cycle any more, but grew from 2,860 to 3,506 lines. Arrival certificates [replaced](arrival-certificates.md#what-they-replace) only the holder check.
