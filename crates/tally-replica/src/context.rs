@@ -13,6 +13,9 @@ use crate::job::IntoJobOutput;
 use crate::timer::{Timer, Wakeup};
 use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
 
+/// The log target whose debug events time each step from an admission to its receipt. `benchmarks/receipt_path.py` reads them.
+pub(crate) const PATH_TARGET: &str = "tally_path";
+
 /// A directory is stalled if writes have waited this long without any sync finishing.
 const MAX_SYNC_TIME: Duration = Duration::from_secs(2);
 /// The longest time that syncs can steadily take at a node that counts for a quorum.

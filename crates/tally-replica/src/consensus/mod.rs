@@ -27,7 +27,7 @@ use self::wal::{Record, Wal, verify_view};
 use crate::consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-use crate::context::{Context, WriteTicket};
+use crate::context::{Context, PATH_TARGET, WriteTicket};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -187,6 +187,14 @@ impl Consensus {
 
     fn commit(&mut self, context: &mut Context, mempool: &mut Mempool, commit: Commit) {
         let ticket = context.write(Write::Commit(encode_versioned(&commit).into()));
+        let view = commit.certificate.statement.view;
+        for block in &commit.blocks {
+            let batches = block
+                .batches
+                .iter()
+                .map(|id| id.digest.to_string()[..8].to_owned());
+            tracing::debug!(target: PATH_TARGET, height = block.height, view, author = block.author.0, batches = %Vec::from_iter(batches).join(","), "ordered");
+        }
         self.log.handle_commit(context, ticket, &commit);
         self.extend_chain(context, mempool, commit, ticket);
         self.engine = None;

@@ -62,7 +62,7 @@ pub(crate) use self::verify::Verdicts;
 use self::verify::{Input, Verifier};
 use crate::certified_outcomes::OutcomeTree;
 use crate::consensus::OrderedBlock;
-use crate::context::Context;
+use crate::context::{Context, PATH_TARGET};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::summary::ReadClaims;
@@ -519,6 +519,7 @@ impl Execution {
         }
         self.snapshotter.last_block_id = Some(block.id);
         let (outcome_count, is_verified) = (outcomes.len(), accepted.is_some());
+        tracing::debug!(target: PATH_TARGET, height = block.height, is_verified, "executed");
         let root = OutcomeRoot {
             round: context.round,
             kind,

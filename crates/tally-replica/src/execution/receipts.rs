@@ -14,7 +14,7 @@ use super::ExecutionOutput;
 use super::outcome_list::OutcomeList;
 use super::stored::{Roots, create_block_count_write, read_certificate};
 use crate::certified_outcomes::{OutcomeTree, PathBuilder};
-use crate::context::Context;
+use crate::context::{Context, PATH_TARGET};
 use crate::timer::Timer;
 use crate::{Action, CacheWrite, Message};
 
@@ -169,6 +169,7 @@ impl Receipts {
         index: u32,
         certificate: Certificate<OutcomeRoot>,
     ) {
+        tracing::debug!(target: PATH_TARGET, height = certificate.statement.height, "certified");
         let bytes = encode_versioned(&certificate).into();
         context.push_action(Action::WriteCache(CacheWrite::Certificate(index, bytes)));
         self.uncertified.remove(&index);

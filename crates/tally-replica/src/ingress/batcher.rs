@@ -18,6 +18,7 @@ use super::duplicates::Duplicates;
 use super::queue::{Admitted, Position, Queue};
 use super::screening::{Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
+use crate::context::PATH_TARGET;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};
@@ -76,6 +77,9 @@ impl Batcher {
                 .iter()
                 .map(|entry| (entry.submission.id(), batch.id())),
         );
+        for entry in group {
+            tracing::debug!(target: PATH_TARGET, submission = %entry.submission.id(), batch = %batch.id().digest, "published");
+        }
         self.certifier.add_batch(environment.context, &batch, group);
         let delay = position.map_or(Duration::ZERO, |position| match position.is_penalized {
             true => Duration::MAX,
@@ -161,6 +165,8 @@ impl Batcher {
         if (self.find_batch(environment.mempool, &submission.id())).is_some() {
             return;
         }
+        let item_count = submission.items().len();
+        tracing::debug!(target: PATH_TARGET, submission = %submission.id(), carrier = admitted.carrier.0, item_count, "admitted");
         let duplicates = submission.items().filter(|(id, item)| {
             submission.header().kind == ItemKind::Bid
                 && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)

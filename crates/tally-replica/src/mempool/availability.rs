@@ -15,7 +15,7 @@ use super::certificate::{PartialCertificate, SharedAcknowledgement};
 use super::quota::{MAX_UNKNOWN_BATCHES, Owner};
 use crate::BatchId;
 use crate::close_view::CloseView;
-use crate::context::Context;
+use crate::context::{Context, PATH_TARGET};
 
 /// A batch that is not ordered yet.
 #[derive(Default)]
@@ -200,6 +200,9 @@ impl Availability {
             entry.orderable_key = Some(key);
             self.orderable.insert(key, id);
             self.orderable_count += 1;
+            if entry.origin.is_none() {
+                tracing::debug!(target: PATH_TARGET, batch = %id.digest, "available");
+            }
         }
         signer_count == context.committee().weak_quorum()
     }

@@ -13,7 +13,7 @@ use tally_protocol::{NodeId, NodeSet};
 use super::fetch::get_transfer_timeout;
 use super::store::Store;
 use crate::close_view::CloseView;
-use crate::context::Context;
+use crate::context::{Context, PATH_TARGET};
 use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{Batch, BatchId, Message, Offer};
@@ -78,6 +78,7 @@ impl Pusher {
         };
         self.announcements.push((offer, now + ANNOUNCEMENT_DELAY));
         let others = peers.live().difference(recipients);
+        tracing::debug!(target: PATH_TARGET, batch = %id.digest, size, offer_count = others.len(), "pushed");
         if !others.is_empty() {
             self.offers.insert(id, (others, offer));
             self.remove_cached(&id);
