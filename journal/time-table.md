@@ -229,3 +229,9 @@ The result is as fast as before. The p99 may be worse: it was also higher at [a 
 - **Last-second is at 1.7 times its limit, and the machines are busy** from the spike to the result. The kernel, the tunnel and the host take half of each until the set closes.
 - **The last nodes are slower machines.** With `237ad8e1` they spent 17 CPU seconds in their workers against 13 to 16, and were never idle. Thursday's last node spent 68 against 50.
 - Marketplace and uneven traffic were not run again.
+
+## The fourth question
+
+With arrival certificates and shards in the code, does Marketplace lose a timely bid without a fault, with paused and slow nodes, or with killed nodes and uneven traffic?
+How long do its pages wait for their lanes' results when the generators are not saturated? What limits one machine of 8 vCPUs with Tenfold's roster and lanes?
+One machine has a fifth of the cores. The smallest cluster has 21 nodes of 8 vCPUs, and 15 generators' machines for 150,000 pages.

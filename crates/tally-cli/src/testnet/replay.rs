@@ -9,7 +9,9 @@ use anyhow::Result;
 use clap::Args;
 use tally_testnet::get_wall_time_ms;
 use tally_testnet::progress::{Progress, ProgressState, Stage};
-use tally_testnet::replay::{ReplayAborted, ReplayOptions, merge_runs, replay_workload};
+use tally_testnet::replay::{
+    ReplayAborted, ReplayOptions, merge_runs, replay_without_checks, replay_workload,
+};
 use tally_testnet::run::Run;
 use tally_testnet::summary::Summary;
 use tally_testnet::workload::{Workload, read_faults};
@@ -59,14 +61,30 @@ pub(super) fn run(arguments: Arguments, output: &Output) -> Result<ExitStatus> {
         workload.faults = read_faults(path)?;
     }
     let mut line = output.start_progress("replay");
-    let (_, summary) = run_replay(Arc::new(workload), &arguments.options, |state| {
+    let show_state = |state: &ProgressState| {
         for message in &state.messages {
             // Dropping the progress line erases it.
             line = output.start_progress("replay");
             output.print_message(message);
         }
         line.set_text(&describe_state(state));
-    })?;
+    };
+    let (workload, options) = (Arc::new(workload), &arguments.options);
+    if options.skip_checks {
+        let replay =
+            async |progress: &Progress| replay_without_checks(workload, options, progress).await;
+        run_with_progress(replay, show_state)?;
+        drop(line);
+        let directory = &options.output_directory;
+        output.print_result(&serde_json::json!({ "directory": directory }), || {
+            format!(
+                "Wrote the inputs of `tally testnet merge` to {}",
+                directory.display()
+            )
+        });
+        return Ok(ExitStatus::Success);
+    }
+    let (_, summary) = run_replay(workload, options, show_state)?;
     drop(line);
     Ok(print_summary(&summary, output))
 }
@@ -81,8 +99,16 @@ pub(super) fn run_merge(arguments: &MergeArguments, output: &Output) -> Result<E
 pub(crate) fn run_replay(
     workload: Arc<Workload>,
     options: &ReplayOptions,
-    mut show_state: impl FnMut(&ProgressState),
+    show_state: impl FnMut(&ProgressState),
 ) -> Result<(Run, Summary)> {
+    let replay = async |progress: &Progress| replay_workload(workload, options, progress).await;
+    run_with_progress(replay, show_state)
+}
+
+fn run_with_progress<T>(
+    replay: impl AsyncFnOnce(&Progress) -> Result<T>,
+    mut show_state: impl FnMut(&ProgressState),
+) -> Result<T> {
     let progress = Progress::default();
     let result = run_until_signal(async {
         let show_progress = async {
@@ -92,7 +118,7 @@ pub(crate) fn run_replay(
             }
         };
         tokio::select! {
-            result = replay_workload(workload, options, &progress) => result,
+            result = replay(&progress) => result,
             never = show_progress => match never as Infallible {},
         }
     });

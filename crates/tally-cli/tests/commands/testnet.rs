@@ -282,6 +282,28 @@ fn generators_share_a_running_committee() {
     );
 }
 
+#[test]
+fn merge_checks_generators_that_skip_their_checks() {
+    let workspace = Workspace::new();
+    write_workload(&workspace, "");
+    let _committee = start_committee(&workspace);
+    std::thread::scope(|scope| {
+        for number in 1..=2 {
+            let line = format!(
+                "testnet replay . --committee committee --generator {number}/2 --output run-{number} \
+                 --skip-checks --roster-size 50"
+            );
+            let workspace = &workspace;
+            scope.spawn(move || workspace.run_json(&line, 0));
+        }
+    });
+    let has_result = |name| workspace.get_path(name).join("result.bin").exists();
+    assert_eq!(["run-1", "run-2"].map(has_result), [true, false]);
+    let summary = workspace.run_json("testnet merge . run-2 run-1 --output run", 0);
+    assert_expected_outputs(&workspace);
+    assert_eq!(summary["exact_lane_count"], 4);
+}
+
 /// Returns the command line of each node process that was started in `workspace`, by process id.
 fn find_node_processes(workspace: &Workspace) -> BTreeMap<String, String> {
     let directory = workspace

@@ -11,8 +11,8 @@ use tally_crypto::bid::award::Decision;
 use tally_crypto::bid::derive_bid_secret;
 use tally_protocol::api::{ItemStatus, Phase};
 use tally_protocol::{
-    CarrierIndex, ItemId, ItemKind, LaneIndex, LaneSummary, PublishedDeclarations, PublishedResult,
-    Ranking, Reason, Submission, VerifiedRound,
+    CarrierIndex, ItemId, ItemKind, LaneIndex, LaneSummary, PublishedDeclarations, Ranking, Reason,
+    Submission, VerifiedRound,
 };
 use tokio::task::JoinSet;
 
@@ -232,12 +232,11 @@ impl Replay<'_> {
     pub(super) async fn declare_bids(
         &self,
         round: &Arc<VerifiedRound>,
-        result: &PublishedResult,
         outcomes: &[Option<RowOutcome>],
         clients: &[Client],
         duration_ms: u32,
     ) -> Result<()> {
-        let summaries: Vec<_> = result.lanes.iter().map(LaneSummary::from).collect();
+        let summaries = clients[0].get_result_overview(round).await?.summaries.lanes;
         let (bids, workload) = (self.select_bids(outcomes, &summaries), self.workload);
         let prepared = self.prepare_declarations(round, &bids, &summaries)?;
 
@@ -285,7 +284,9 @@ impl Replay<'_> {
         }
         writer.flush()?;
 
-        self.wait_for_round_end(round).await?;
+        if self.options.downloads_publications() {
+            self.wait_for_round_end(round).await?;
+        }
         let concluding_ms = self
             .exchange
             .monitor
@@ -305,6 +306,18 @@ impl Replay<'_> {
         });
         std::fs::write(&summary_path, format!("{summary:#}\n"))?;
 
+        let unknown_count = statuses
+            .values()
+            .filter(|status| **status == ItemStatus::Unknown)
+            .count();
+        ensure!(
+            unknown_count == 0 || self.get_liveness() != Liveness::Required,
+            "{unknown_count} declarations have no verdict, although a quorum is running"
+        );
+        if !self.options.downloads_publications() {
+            return Ok(());
+        }
+
         let key = &self.exchange.deployment.exchange_key;
         let published = clients[0].get_declarations(round, key).await?;
         let declarations = &published.declarations;
@@ -314,15 +327,6 @@ impl Replay<'_> {
             tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
         summary["decisions"] = serde_json::to_value(decisions)?;
         std::fs::write(summary_path, format!("{summary:#}\n"))?;
-        let unknown_count = statuses
-            .values()
-            .filter(|status| **status == ItemStatus::Unknown)
-            .count();
-        check_decisions(&published, &awards, &bids, &summaries, statuses)?;
-        ensure!(
-            unknown_count == 0 || self.get_liveness() != Liveness::Required,
-            "{unknown_count} declarations have no verdict, although a quorum is running"
-        );
-        Ok(())
+        check_decisions(&published, &awards, &bids, &summaries, statuses)
     }
 }

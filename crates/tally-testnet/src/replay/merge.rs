@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::output::{clear_output_directory, finish_run, read_record, read_run};
+use super::output::{
+    add_outcomes, clear_output_directory, finish_run, has_round, read_record, read_round,
+};
 use crate::run::{ARCHIVE_FILE_NAME, Generator, Run};
 use crate::summary::Summary;
 use crate::workload::Workload;
@@ -30,10 +32,17 @@ pub fn merge_runs(
             actual.count
         );
     }
-    // A run has an entry for every row of the workload, so only one input is in memory at a time.
-    let mut runs = (generators.iter()).map(|(_, input)| read_run(input, workload.rows.len()));
-    let mut merged = runs.next().context("there is no input directory")??;
-    runs.try_for_each(|run| add_run(&mut merged, run?))?;
+    let mut directories = generators.iter().map(|(_, input)| input);
+    let first = directories.next().context("there is no input directory")?;
+    let (round, result) = read_round(first)?;
+    let mut merged = Run {
+        record: read_record(first)?,
+        round,
+        outcomes: vec![None; workload.rows.len()],
+        result,
+    };
+    add_outcomes(first, &mut merged.outcomes)?;
+    directories.try_for_each(|directory| add_run(&mut merged, directory))?;
     merged.record.generator = Generator::WHOLE;
     let manifest = merged.round.manifest();
     let roster = manifest.carriers.listed().iter().map(|carrier| &carrier.id);
@@ -67,25 +76,27 @@ pub fn merge_runs(
     finish_run(workload, &merged, archive_path.as_deref(), output_directory)
 }
 
-fn add_run(merged: &mut Run, run: Run) -> Result<()> {
-    let number = run.record.generator.number;
+fn add_run(merged: &mut Run, directory: &Path) -> Result<()> {
+    let other = read_record(directory)?;
+    let number = other.generator.number;
+    let publications = has_round(directory).then(|| read_round(directory));
+    let (round, result) = publications.transpose()?.unzip();
     ensure!(
-        run.round.digest() == merged.round.digest()
-            && run.record.close_time == merged.record.close_time,
+        round.is_none_or(|round| round.digest() == merged.round.digest())
+            && other.close_time == merged.record.close_time,
         "generator {number} replayed another round or close than generator 1"
     );
-    if let Some((left, right)) = merged.result.as_ref().zip(run.result.as_ref()) {
+    let result = result.flatten();
+    if let Some((left, right)) = merged.result.as_ref().zip(result.as_ref()) {
         ensure!(
             left.lanes == right.lanes,
             "generator {number} got a different certified result"
         );
     }
-    merged.result = merged.result.take().or(run.result);
-    for (target, outcome) in merged.outcomes.iter_mut().zip(run.outcomes) {
-        *target = target.or(outcome);
-    }
+    merged.result = merged.result.take().or(result);
+    add_outcomes(directory, &mut merged.outcomes)?;
     // The slowest generator's times are reported.
-    let (record, other) = (&mut merged.record, run.record);
+    let record = &mut merged.record;
     match (&mut record.crowd, other.crowd) {
         (None, None) => {}
         (Some(crowd), Some(other)) if crowd.uplink == other.uplink => {

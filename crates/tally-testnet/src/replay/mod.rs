@@ -48,6 +48,9 @@ use send::{Sender, create_clients};
 #[error("the replay did not finish")]
 pub struct ReplayAborted;
 
+/// The verified result and its delay after the close in ms, if this generator downloads it.
+type ResultDownload = Option<(Arc<PublishedResult>, f64)>;
+
 /// How long to wait for a further verdict, or for the archive, after the result.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -60,6 +63,34 @@ pub async fn replay_workload(
     options: &ReplayOptions,
     progress: &Progress,
 ) -> Result<(Run, Summary)> {
+    let run = record_run(&workload, options, progress).await?;
+    progress.set_stage(Stage::Checking);
+    let directory = options.output_directory.clone();
+    let finish = move || {
+        let archive_path = Some(directory.join(ARCHIVE_FILE_NAME)).filter(|path| path.exists());
+        let summary = output::finish_run(&workload, &run, archive_path.as_deref(), &directory)?;
+        Ok((run, summary))
+    };
+    tokio::task::spawn_blocking(finish).await?
+}
+
+/// Replays `workload`, and writes only the inputs of [`merge_runs`].
+pub async fn replay_without_checks(
+    workload: Arc<Workload>,
+    options: &ReplayOptions,
+    progress: &Progress,
+) -> Result<()> {
+    let run = record_run(&workload, options, progress).await?;
+    let directory = &options.output_directory;
+    output::write_merge_inputs(&run, options.downloads_publications(), directory)
+        .with_context(|| format!("cannot write to {}", directory.display()))
+}
+
+async fn record_run(
+    workload: &Arc<Workload>,
+    options: &ReplayOptions,
+    progress: &Progress,
+) -> Result<Run> {
     options.crowd.validate()?;
     crate::local::raise_open_file_limit();
     let running = options
@@ -71,7 +102,7 @@ pub async fn replay_workload(
         options.local.processes_per_node,
         Deployment::get_max_process_count,
     );
-    let manifest = options.round.create_manifest(&workload, process_count)?;
+    let manifest = options.round.create_manifest(workload, process_count)?;
     let directory = options.output_directory.clone();
     output::clear_output_directory(&directory)?;
     let (mut local, deployment) = match running {
@@ -82,7 +113,7 @@ pub async fn replay_workload(
             (None, deployment)
         }
         None => {
-            let local = start_local_committee(&workload, options)?;
+            let local = start_local_committee(workload, options)?;
             let deployment = local.deployment().clone();
             (Some(local), deployment)
         }
@@ -103,7 +134,7 @@ pub async fn replay_workload(
         .map_or(&deployment.committee, LocalCommittee::direct_committee);
     let monitor = Monitor::start(observed_committee, options.get_generator().count, progress)?;
     let replay = Replay {
-        workload: &workload,
+        workload,
         options,
         progress,
         exchange: Exchange {
@@ -127,15 +158,7 @@ pub async fn replay_workload(
             write_inventories(&deployment, run.round.id(), &directory)?;
         }
     }
-    drop(local);
-
-    progress.set_stage(Stage::Checking);
-    let finish = move || {
-        let archive_path = Some(directory.join(ARCHIVE_FILE_NAME)).filter(|path| path.exists());
-        let summary = output::finish_run(&workload, &run, archive_path.as_deref(), &directory)?;
-        Ok((run, summary))
-    };
-    tokio::task::spawn_blocking(finish).await?
+    Ok(run)
 }
 
 fn start_local_committee(workload: &Workload, options: &ReplayOptions) -> Result<LocalCommittee> {
@@ -335,11 +358,12 @@ impl Replay<'_> {
         }
 
         let stop_ms = get_wall_time_ms() - close_time_ms;
-        let (result, close_to_result_ms) = result.unzip();
+        let is_certified = result.is_some();
+        let (result, close_to_result_ms) = result.flatten().unzip();
         let crowd = match crowd {
             Some(crowd) => Some(
                 crowd
-                    .finish(VERDICT_TIMEOUT * u32::from(result.is_some()))
+                    .finish(VERDICT_TIMEOUT * u32::from(is_certified))
                     .await,
             ),
             None => None,
@@ -367,10 +391,8 @@ impl Replay<'_> {
             crowd,
         };
         let outcomes = sender.list_outcomes(self.workload.rows.len());
-        if let Some((result, duration_ms)) =
-            result.as_ref().zip(self.options.declarations.declare_ms)
-        {
-            self.declare_bids(&round, result, &outcomes, &sender.clients, duration_ms)
+        if is_certified && let Some(duration_ms) = self.options.declarations.declare_ms {
+            self.declare_bids(&round, &outcomes, &sender.clients, duration_ms)
                 .await?;
             wait_until(|| *self.pending_fault_count.borrow() == 0).await;
         }
@@ -413,21 +435,24 @@ impl Replay<'_> {
         Ok(())
     }
 
-    /// Sends `submissions`. Returns the result, if there is one in time, and its delay after the close in ms.
+    /// Sends `submissions`. Returns `None` unless a result is certified in time.
     async fn send_until_result(
         &self,
         sender: &Sender,
         submissions: Vec<ScheduledSubmission>,
-    ) -> Result<Option<(Arc<PublishedResult>, f64)>> {
+    ) -> Result<Option<ResultDownload>> {
         let (monitor, round) = (self.exchange.monitor, &sender.round);
         let close_time_ms = sender.close_time.0 as f64;
         let result = std::sync::OnceLock::new();
         let fetch_result = async {
             monitor.wait_for_phase(round.id(), Phase::Claiming).await;
-            let published = sender.clients[0]
-                .wait_for_result(round, Duration::MAX)
-                .await?;
-            result.get_or_init(|| (Arc::new(published), get_wall_time_ms() - close_time_ms));
+            let mut download = None;
+            if self.options.downloads_publications() {
+                let client = &sender.clients[0];
+                let published = client.wait_for_result(round, Duration::MAX).await?;
+                download = Some((Arc::new(published), get_wall_time_ms() - close_time_ms));
+            }
+            result.get_or_init(|| download);
             anyhow::Ok(())
         };
         let send_and_wait = async {

@@ -56,6 +56,11 @@ pub struct ReplayOptions {
     )]
     #[arg(requires = "committee_directory")]
     pub generator: Option<Generator>,
+    /// Write only the inputs of `merge`, which checks them. Only generator 1 downloads the whole
+    /// result, so the others do not compete with their own pages.
+    #[arg(long, help_heading = "Running committee")]
+    #[arg(requires = "generator", conflicts_with = "records_history")]
+    pub skip_checks: bool,
     /// The largest offset between a node's clock and this machine's, for the check of late bids.
     #[arg(long, default_value_t = 100, help_heading = "Running committee")]
     pub clock_skew_ms: u32,
@@ -76,6 +81,11 @@ impl ReplayOptions {
 
     pub(super) fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s.into())
+    }
+
+    /// Returns whether this generator downloads the whole result and every declaration.
+    pub(super) fn downloads_publications(&self) -> bool {
+        !self.skip_checks || self.get_generator().number == 1
     }
 
     pub(super) fn get_generator(&self) -> Generator {

@@ -9,12 +9,12 @@ use anyhow::{Context, Result, bail};
 use tally_audit::{AuditError, audit_archive, write_curves_csv, write_results_csv};
 use tally_client::{decode_result, decode_round};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{CertifiedRound, NodeSet};
+use tally_protocol::{CertifiedRound, NodeSet, PublishedResult, VerifiedRound};
 
 use crate::check::Audit;
 use crate::deployment::{COMMITTEE_FILE_NAME, read_committee};
 use crate::history::{HISTORY_FILE_NAME, INVENTORY_DIRECTORY_NAME};
-use crate::run::{ARCHIVE_FILE_NAME, Run, RunRecord, read_outcomes, write_outcomes};
+use crate::run::{ARCHIVE_FILE_NAME, RowOutcome, Run, RunRecord, read_outcomes, write_outcomes};
 use crate::summary::{Summary, summarize_run};
 use crate::workload::Workload;
 
@@ -100,22 +100,26 @@ fn audit_file(run: &Run, path: &Path) -> Result<Audit> {
     })
 }
 
-fn write_run(run: &Run, directory: &Path) -> Result<()> {
-    fs::write(
-        directory.join(COMMITTEE_FILE_NAME),
-        run.round.committee().to_toml(),
-    )?;
+/// Writes what `merge` reads. It needs the round and the result from only one generator.
+pub(super) fn write_merge_inputs(run: &Run, includes_round: bool, directory: &Path) -> Result<()> {
     fs::write(directory.join(RECORD), serde_json::to_vec(&run.record)?)?;
-    fs::write(
-        directory.join(ROUND),
-        encode_versioned(run.round.certified()),
-    )?;
     write_outcomes(&directory.join(OUTCOMES), &run.outcomes)?;
-    let (manifest, mut lanes) = (run.round.manifest(), &[][..]);
-    if let Some(result) = &run.result {
-        fs::write(directory.join(RESULT), encode_versioned(result))?;
-        lanes = &result.lanes;
+    if includes_round {
+        let committee = run.round.committee().to_toml();
+        fs::write(directory.join(COMMITTEE_FILE_NAME), committee)?;
+        let round = encode_versioned(run.round.certified());
+        fs::write(directory.join(ROUND), round)?;
+        if let Some(result) = &run.result {
+            fs::write(directory.join(RESULT), encode_versioned(result))?;
+        }
     }
+    Ok(())
+}
+
+fn write_run(run: &Run, directory: &Path) -> Result<()> {
+    write_merge_inputs(run, true, directory)?;
+    let manifest = run.round.manifest();
+    let lanes = run.result.as_ref().map_or(&[][..], |result| &result.lanes);
     write_results_csv(File::create(directory.join(RESULTS))?, manifest, lanes)?;
     Ok(write_curves_csv(
         File::create(directory.join(CURVES))?,
@@ -138,12 +142,18 @@ pub(super) fn read_record(directory: &Path) -> Result<RunRecord> {
     read().with_context(|| describe_invalid_output(directory))
 }
 
-/// Reads what [`finish_run`] wrote for a workload of `row_count` rows, and verifies certificates.
-pub(super) fn read_run(directory: &Path, row_count: usize) -> Result<Run> {
-    let record = read_record(directory)?;
+/// Returns whether `directory` has the round, which most generators omit with `--skip-checks`.
+pub(super) fn has_round(directory: &Path) -> bool {
+    directory.join(ROUND).exists()
+}
+
+/// Reads the round and its result in `directory`, and verifies their certificates.
+pub(super) fn read_round(
+    directory: &Path,
+) -> Result<(Arc<VerifiedRound>, Option<Arc<PublishedResult>>)> {
     let read_file =
         |name| fs::read(directory.join(name)).with_context(|| format!("cannot read {name}"));
-    let read = || -> Result<Run> {
+    let read = || -> Result<_> {
         let bytes = read_file(ROUND)?;
         let round_id = decode_versioned::<CertifiedRound>(&bytes)?
             .keys
@@ -154,12 +164,13 @@ pub(super) fn read_run(directory: &Path, row_count: usize) -> Result<Run> {
             true => Some(Arc::new(decode_result(&round, &read_file(RESULT)?)?)),
             false => None,
         };
-        Ok(Run {
-            record,
-            round,
-            result,
-            outcomes: read_outcomes(&directory.join(OUTCOMES), row_count)?,
-        })
+        Ok((round, result))
     };
     read().with_context(|| describe_invalid_output(directory))
+}
+
+/// Reads the rows of `outcomes.csv` in `directory` into `outcomes`, which has every workload row.
+pub(super) fn add_outcomes(directory: &Path, outcomes: &mut [Option<RowOutcome>]) -> Result<()> {
+    read_outcomes(&directory.join(OUTCOMES), outcomes)
+        .with_context(|| describe_invalid_output(directory))
 }

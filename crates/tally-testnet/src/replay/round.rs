@@ -43,6 +43,10 @@ pub struct RoundOptions {
     /// The price steps per ciphertext element [default: the most that the roster allows].
     #[arg(long)]
     pub steps_per_element: Option<u8>,
+    /// Fill the roster up to this size with carriers that never bid.
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000_000))]
+    pub roster_size: u32,
     /// The seed from which the carriers' keys are derived.
     #[arg(long, default_value_t = 1)]
     pub carrier_seed: u64,
@@ -63,13 +67,9 @@ impl RoundOptions {
     /// Returns the valid manifest of `workload`, with a `close_time` of 0, for nodes with up to
     /// `process_count` processes.
     pub fn create_manifest(&self, workload: &Workload, process_count: u8) -> Result<Manifest> {
-        // A roster cannot be empty.
-        let placeholder = ["carrier".to_owned()];
-        let ids = if workload.carrier_ids.is_empty() {
-            &placeholder[..]
-        } else {
-            &workload.carrier_ids
-        };
+        let mut ids = workload.carrier_ids.clone();
+        let idle_indices = ids.len()..self.roster_size as usize;
+        ids.extend(idle_indices.map(|index| format!("idle-carrier-{index}")));
         let create_carrier = |id: &String| Carrier {
             id: id.clone(),
             public_key: self.derive_carrier_key(id).public_key(),

@@ -80,9 +80,9 @@ pub(crate) fn write_outcomes(path: &Path, outcomes: &[Option<RowOutcome>]) -> cs
 
 pub(crate) fn read_outcomes(
     path: &Path,
-    row_count: usize,
-) -> Result<Vec<Option<RowOutcome>>, WorkloadError> {
-    let mut outcomes = vec![None; row_count];
+    outcomes: &mut [Option<RowOutcome>],
+) -> Result<(), WorkloadError> {
+    let row_count = outcomes.len();
     read_records(
         "outcomes.csv",
         open_file(path)?,
@@ -111,6 +111,5 @@ pub(crate) fn read_outcomes(
                 Some(outcome);
             Ok(())
         },
-    )?;
-    Ok(outcomes)
+    )
 }

@@ -50,6 +50,10 @@ pub struct CrowdOptions {
     #[arg(long = "idle-pages", value_name = "COUNT", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=10_000_000))]
     pub idle_page_count: u32,
+    /// Open each carrier's page up to this long before its first bid, and at least 3 s before it
+    /// [default: over the first 70% of the schedule].
+    #[arg(long, value_parser = clap::value_parser!(u64).range(OPENING_LEAD_MS..=86_400_000))]
+    pub page_lead_ms: Option<u64>,
 }
 
 impl CrowdOptions {
@@ -59,8 +63,11 @@ impl CrowdOptions {
 
     pub(super) fn validate(&self) -> Result<()> {
         anyhow::ensure!(
-            self.is_separate() || (self.uplink.is_none() && self.idle_page_count == 0),
-            "--uplink-kbit and --idle-pages need --clients separate"
+            self.is_separate()
+                || (self.uplink.is_none()
+                    && self.idle_page_count == 0
+                    && self.page_lead_ms.is_none()),
+            "--page-lead-ms, --uplink-kbit and --idle-pages need --clients separate"
         );
         Ok(())
     }
@@ -76,7 +83,8 @@ impl CrowdOptions {
 
     /// Returns the time from the first event of a replay of `workload` to the close.
     pub(super) fn get_lead_ms(&self, workload: &Workload) -> u64 {
-        workload.get_lead_ms() + u64::from(self.is_separate()) * OPENING_LEAD_MS
+        workload.get_lead_ms()
+            + u64::from(self.is_separate()) * self.page_lead_ms.unwrap_or(OPENING_LEAD_MS)
     }
 }
 
@@ -141,7 +149,12 @@ impl Crowd {
             let mut open_at_ms = -lead_ms * (1.0 - RAMP_FRACTION * rng.random::<f64>());
             let entry = round.manifest().get_carrier(index);
             if let Some(((first_send_ms, _), entry)) = send_period_ms.zip(entry) {
-                open_at_ms = open_at_ms.min(first_send_ms as f64 - OPENING_LEAD_MS as f64);
+                open_at_ms = match options.page_lead_ms {
+                    Some(max_ms) => {
+                        first_send_ms as f64 - rng.random_range(OPENING_LEAD_MS..=max_ms) as f64
+                    }
+                    None => open_at_ms.min(first_send_ms as f64 - OPENING_LEAD_MS as f64),
+                };
                 page.carrier = Some(entry.public_key);
                 clients.insert(entry.public_key, page.client.clone());
             }
