@@ -176,7 +176,9 @@ def print_outcome(summary: Summary, arguments: argparse.Namespace) -> None:
         "Worst p99": convert_to_seconds(crowd["beyond_upload_worst_window_p99_ms"]),
         "Result": convert_to_seconds(summary["close_to_certified_ms"]),
         "Limit": max(backlog_end_s, arguments.grace_s) + arguments.messages_s,
-        "All pages, after it": convert_to_seconds(crowd["result_to_all_verified_ms"]),
+        "50% of pages, after it": convert_to_seconds(crowd["result_to_verified_p50_ms"]),
+        "99%": convert_to_seconds(crowd["result_to_verified_p99_ms"]),
+        "All": convert_to_seconds(crowd["result_to_all_verified_ms"]),
         "Sent / payload": crowd["sent_to_payload_ratio"],
         "Connections a page": crowd["connections_per_page"],
         "Generator lag p99": convert_to_seconds(summary["generator_lag_p99_ms"]),
@@ -187,6 +189,18 @@ def print_outcome(summary: Summary, arguments: argparse.Namespace) -> None:
         f" that serves {arguments.service_rate:,.0f} bids/s ({backlog_end_s:.1f} s),"
         f" plus {arguments.messages_s} s of messages."
     )
+
+
+def print_page_delays(run_directory: Path, machine_count: int) -> None:
+    """Splits the slow pages by generators' machine, since a starved one spoils the run."""
+    record = json.loads((run_directory / "run.json").read_text())
+    delays: dict[int, list[float]] = {}
+    for page in record["crowd"]["pages"]:
+        if page["carrier"] is not None and record["close_to_certified_ms"]:
+            delay_ms = (page["result_at_ms"] or math.inf) - record["close_to_certified_ms"]
+            delays.setdefault(page["carrier"] % machine_count + 1, []).append(delay_ms / 1e3)
+    cells = [format_cell(get_quantile(delays[number], 0.99)) for number in sorted(delays)]
+    print(f"\nSeconds until 99% of each machine's pages had the result: {', '.join(cells)}")
 
 
 def print_phases(nodes: list[Machine]) -> None:
@@ -343,6 +357,7 @@ def main() -> int:
     print_busiest_machines(machines, windows["Burst"])
     print_last_nodes(nodes, -arguments.burst_s)
     print_generators([Machine(path, close_time_s) for path in generator_directories], windows)
+    print_page_delays(arguments.output, len(generator_directories))
     return exit_code
 
 
