@@ -1,15 +1,17 @@
-//! Audits archive files, and downloads them from one node after another until a copy passes.
+//! Audits archives from files, or as they arrive from one node after another until a copy passes.
 
 use std::fs::File;
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Read, Write};
 use std::path::Path;
+use std::sync::mpsc;
 
 use anyhow::{Context, anyhow};
 use tally_audit::{AuditError, Report, audit_archive};
-use tally_client::{Client, ClientError};
+use tally_client::{ArchiveReader, ArchiveRequest, Client, ClientError, create_archive_file};
 use tally_protocol::archive::{Entry, FrameReader};
 use tally_protocol::encoding::{decode, hash};
 use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, SigningKey};
+use tempfile::NamedTempFile;
 
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
@@ -74,24 +76,20 @@ pub enum Defect {
 }
 
 /// What an archive must be, besides valid.
-pub struct ExpectedArchive<'a> {
-    pub committee: &'a Committee,
+#[derive(Clone)]
+pub struct ExpectedArchive {
+    pub committee: Committee,
     pub round: RoundId,
     pub requires_checkpoint: bool,
     pub is_full: bool,
+    /// The threads of the audit, or 0 for one per core.
+    pub thread_count: usize,
 }
 
-impl ExpectedArchive<'_> {
-    /// Audits the file at `path`. The outer error means that it cannot be read.
-    pub fn check_file(
-        &self,
-        path: &Path,
-        output: &Output,
-    ) -> anyhow::Result<Result<Report, Defect>> {
-        Ok(match audit_file(self.committee, path, 0, output) {
-            Err(AuditError::Io(error)) => {
-                return Err(error).with_context(|| format!("cannot read {}", path.display()));
-            }
+impl ExpectedArchive {
+    fn check_audit(&self, audit: Result<Report, AuditError>) -> io::Result<Result<Report, Defect>> {
+        Ok(match audit {
+            Err(AuditError::Io(error)) => return Err(error),
             Err(AuditError::Invalid(finding)) => Err(Defect::Invalid(finding)),
             Ok(report) if report.round_id != self.round => Err(Defect::WrongRound(report.round_id)),
             Ok(report) if self.requires_checkpoint && report.checkpoint.is_none() => {
@@ -100,6 +98,48 @@ impl ExpectedArchive<'_> {
             Ok(report) if self.is_full && report.is_public() => Err(Defect::Public),
             Ok(report) => Ok(report),
         })
+    }
+
+    /// Audits the file at `path`. The outer error means that it cannot be read.
+    #[cfg(feature = "node")]
+    pub fn check_file(
+        &self,
+        path: &Path,
+        output: &Output,
+    ) -> anyhow::Result<Result<Report, Defect>> {
+        (self.check_audit(audit_file(&self.committee, path, self.thread_count, output)))
+            .with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// Audits a node's copy, and writes it to `writer` meanwhile.
+    fn check_copy(
+        &self,
+        reader: ArchiveReader,
+        writer: impl Write,
+    ) -> io::Result<(Result<Report, Defect>, u64)> {
+        let mut tee = Tee {
+            reader,
+            writer,
+            size: 0,
+        };
+        let audit = audit_archive(&self.committee, &mut tee, self.thread_count);
+        tee.writer.flush()?;
+        Ok((self.check_audit(audit)?, tee.size))
+    }
+}
+
+/// Writes what it reads.
+struct Tee<W> {
+    reader: ArchiveReader,
+    writer: W,
+    size: u64,
+}
+
+impl<W: Write> Read for Tee<W> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.reader.read(buffer)?;
+        self.size += length as u64;
+        self.writer.write_all(&buffer[..length]).map(|()| length)
     }
 }
 
@@ -161,64 +201,121 @@ pub fn check_unaudited_output(path: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Downloads the archive of `round` until a copy passes `check_copy`, and only then replaces `path`.
-/// It is the full archive with `reader_key`. `first_node` is asked before all others.
-/// Returns the node that served it, and the check's value.
-pub async fn download_archive<T>(
-    client: &Client,
-    round: RoundId,
-    reader_key: Option<&SigningKey>,
-    mut first_node: Option<NodeId>,
-    path: &Path,
-    output: &Output,
-    check_copy: impl Fn(&Path) -> anyhow::Result<Result<T, Defect>>,
-) -> anyhow::Result<(NodeId, T)> {
-    // Concurrent commands must not audit or install each other's copies.
-    let extension = format!("{:08x}.part", getrandom::u32()?);
-    let candidate = tempfile::TempPath::try_from_path(path.with_added_extension(extension))?;
-    let mut download = client.create_archive_download(round, reader_key, &candidate);
-    let (mut rejected_nodes, mut exit_status) = (NodeSet::default(), ExitStatus::Failed);
-    let check_candidate = || match check_copy(&candidate)? {
-        Ok(value) => anyhow::Ok(check_replacement(path, &candidate, round)?.map(|()| value)),
-        defect => Ok(defect),
+/// A node's copy that has passed the audit.
+pub struct AuditedCopy {
+    pub report: Report,
+    pub size: u64,
+    /// Its temporary file, if it is saved.
+    file: Option<NamedTempFile>,
+}
+
+/// Audits the copy of `reader`, and saves it beside `path`, if that is given.
+fn read_copy(
+    expected: &ExpectedArchive,
+    reader: ArchiveReader,
+    path: Option<&Path>,
+) -> anyhow::Result<Result<AuditedCopy, Defect>> {
+    let (file, (mut verdict, size)) = match path {
+        None => (None, expected.check_copy(reader, io::sink())?),
+        Some(path) => {
+            let save_copy = || {
+                let mut file = create_archive_file(path, expected.is_full)?;
+                let writer = BufWriter::with_capacity(1 << 20, &mut file);
+                let result = expected.check_copy(reader, writer)?;
+                io::Result::Ok((Some(file), result))
+            };
+            save_copy().with_context(|| format!("cannot write {}", path.display()))?
+        }
     };
-    loop {
-        let only_node = first_node.take();
-        let excluded_nodes = only_node.map_or(rejected_nodes, |node| {
-            client.committee().nodes().difference(node.into())
-        });
-        let progress = output.start_progress("Downloading");
-        let report_size = |size| progress.set_text(&format!("{} MB", size / 1_000_000));
-        let result = download.read_copy(excluded_nodes, report_size).await;
-        drop(progress);
-        match result {
-            Ok(node) => match check_candidate()? {
-                Ok(value) => {
-                    File::open(&candidate)
-                        .and_then(|file| file.sync_all())
-                        .and_then(|()| Ok(candidate.persist(path)?))
-                        .with_context(|| format!("cannot write {}", path.display()))?;
-                    return Ok((node, value));
-                }
-                Err(defect) => {
+    if let (Some(path), Some(file), Ok(_)) = (path, &file, &verdict) {
+        verdict = check_replacement(path, file.path(), expected.round)?.and(verdict);
+    }
+    Ok(verdict.map(|report| AuditedCopy { report, size, file }))
+}
+
+/// Where [`audit_download`] gets an archive, and where it puts it.
+#[derive(Clone, Copy, Default)]
+pub struct DownloadOptions<'a> {
+    /// The key that signs the request for the full archive.
+    pub reader_key: Option<&'a SigningKey>,
+    /// The node that is asked before all others.
+    pub first_node: Option<NodeId>,
+    /// The file that a copy replaces once it has passed. Without it, nothing is stored.
+    pub path: Option<&'a Path>,
+}
+
+/// Audits the nodes' copies as they arrive, until one passes. Returns that node and its copy.
+pub async fn audit_download(
+    client: &Client,
+    expected: &ExpectedArchive,
+    options: DownloadOptions<'_>,
+    output: &Output,
+) -> anyhow::Result<(NodeId, AuditedCopy)> {
+    let (sender, defects) = mpsc::channel();
+    let stream_copies = async |excluded| {
+        let (expected, output, sender) = (expected.clone(), *output, sender.clone());
+        let request = ArchiveRequest {
+            round: expected.round,
+            reader_key: options.reader_key,
+            excluded,
+        };
+        let path = options.path.map(Path::to_owned);
+        let check_copy = move |reader: ArchiveReader| {
+            let node = reader.node();
+            match read_copy(&expected, reader, path.as_deref()) {
+                Ok(Err(defect)) => {
                     output.print_message(&format!("warning: the archive of node {node} {defect}"));
-                    rejected_nodes.insert(node);
-                    if matches!(defect, Defect::NoCheckpoint) {
-                        exit_status = ExitStatus::Unavailable;
-                    }
+                    // The receiver outlives the download.
+                    _ = sender.send((node, defect));
+                    None
                 }
-            },
-            Err(error @ ClientError::File { .. }) => return Err(error.into()),
-            Err(error) if only_node.is_some() => {
+                Ok(Ok(copy)) => Some(Ok(copy)),
+                Err(error) => Some(Err(error)),
+            }
+        };
+        let progress = output.start_progress("Downloading and auditing");
+        let report_size = |size| progress.set_text(&format!("{} MB", size / 1_000_000));
+        client
+            .stream_archive(request, check_copy, report_size)
+            .await
+    };
+    let (mut first_copy, mut rejections) = (None, Vec::new());
+    if let Some(node) = options.first_node {
+        let result = stream_copies(client.committee().nodes().difference(node.into())).await;
+        rejections.extend(defects.try_iter());
+        match result {
+            Err(error) if rejections.is_empty() => {
                 output.print_message(&format!("{error}; trying the other nodes"));
             }
-            Err(error) if rejected_nodes.is_empty() => return Err(attach_status(error)),
-            Err(_) => {
-                return Err(exit_status.attach(anyhow!(
-                    "the archives of {} are unusable, and no other node serves one",
-                    format_nodes(rejected_nodes.iter()).unwrap_or_default()
-                )));
-            }
+            result => first_copy = result.ok(),
         }
     }
+    let result = match first_copy {
+        Some(copy) => Ok(copy),
+        None => stream_copies(rejections.iter().map(|(node, _)| *node).collect()).await,
+    };
+    rejections.extend(defects.try_iter());
+    let (node, copy) = result.map_err(|error| report_failure(error, &rejections))?;
+    let mut copy = copy?;
+    if let Some((file, path)) = copy.file.take().zip(options.path) {
+        (file.as_file().sync_all())
+            .and_then(|()| Ok(file.persist(path)?))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    Ok((node, copy))
+}
+
+fn report_failure(error: ClientError, rejections: &[(NodeId, Defect)]) -> anyhow::Error {
+    let nodes: NodeSet = rejections.iter().map(|(node, _)| *node).collect();
+    let Some(nodes) = format_nodes(nodes.iter()) else {
+        return attach_status(error);
+    };
+    let is_early = |(_, defect): &(_, Defect)| matches!(defect, Defect::NoCheckpoint);
+    let status = match rejections.iter().any(is_early) {
+        true => ExitStatus::Unavailable,
+        false => ExitStatus::Failed,
+    };
+    status.attach(anyhow!(
+        "the archives of {nodes} are unusable, and no other node serves one"
+    ))
 }

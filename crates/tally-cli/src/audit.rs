@@ -24,26 +24,50 @@ use crate::time::format_time;
 Exit codes: 0 everything verifies, 1 the archive is invalid, 2 a file cannot be read or written,
 3 the archive is valid but has no checkpoint (only with --require-checkpoint).")]
 pub struct Arguments {
-    /// The archive, from `tally round archive`.
+    /// The archive, from `tally round archive`. `tally round audit` needs no file.
     archive: PathBuf,
     #[command(flatten)]
     committee: CommitteeArgument,
+    #[command(flatten)]
+    options: AuditOptions,
+}
+
+/// The options of an audit, wherever its archive comes from.
+#[derive(clap::Args)]
+pub struct AuditOptions {
     /// If the audit passes, write carrier_id,lane_id,bid_id of every counted bid to this file. It
     /// needs the full archive.
     #[arg(long, value_name = "FILE")]
     list_bids: Option<PathBuf>,
     /// Do not accept an archive that ends before the round's certified end.
     #[arg(long)]
-    require_checkpoint: bool,
+    pub require_checkpoint: bool,
     /// The number of threads [default: one per core].
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
 }
 
+impl AuditOptions {
+    /// The number of threads, or 0 for one per core.
+    pub fn thread_count(&self) -> usize {
+        self.threads.map_or(0, usize::from)
+    }
+
+    /// Writes the file of `--list-bids`, if that is given.
+    pub fn write_bid_list(&self, report: &Report) -> anyhow::Result<()> {
+        let Some(path) = &self.list_bids else {
+            return Ok(());
+        };
+        require_full_archive(report, "--list-bids")?;
+        let manifest = report.round.as_ref().map(|round| round.manifest());
+        write_private_file(path, |file| write_bids_csv(file, manifest, &report.bids))
+    }
+}
+
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let committee = arguments.committee.load()?;
-    let thread_count = arguments.threads.map_or(0, usize::from);
+    let thread_count = arguments.options.thread_count();
     let report = match audit_file(&committee, &arguments.archive, thread_count, output) {
         Ok(report) => report,
         Err(AuditError::Io(error)) => {
@@ -63,14 +87,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             return Ok(ExitStatus::Failed);
         }
     };
-    if let Some(path) = &arguments.list_bids {
-        require_full_archive(&report, "--list-bids")?;
-        let manifest = report.round.as_ref().map(|round| round.manifest());
-        write_private_file(path, |file| write_bids_csv(file, manifest, &report.bids))?;
-    }
+    arguments.options.write_bid_list(&report)?;
     let summary = Summary::new(&committee, &report);
     output.print_result(&summary, || summary.format_text());
-    let is_incomplete = arguments.require_checkpoint && report.checkpoint.is_none();
+    let is_incomplete = arguments.options.require_checkpoint && report.checkpoint.is_none();
     Ok(if is_incomplete {
         ExitStatus::Unavailable
     } else {

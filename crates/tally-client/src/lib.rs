@@ -54,8 +54,8 @@ pub use download::Download;
 pub use health::{NodeHealth, Profile};
 #[cfg(feature = "http")]
 pub use http::{
-    ArchiveDownload, Client, ClientError, RecordReader, SelectionRegister, Socket, SocketLayer,
-    SubmitOptions, Watcher,
+    ArchiveReader, ArchiveRequest, Client, ClientError, RecordReader, SelectionRegister, Socket,
+    SocketLayer, SubmitOptions, Watcher, create_archive_file,
 };
 pub use operation::{Command, Operation, RequestId};
 pub use prepare::{

@@ -58,8 +58,8 @@ mod summary;
 mod timer;
 
 pub use archive_plan::{
-    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, PlanError,
-    ShardPlan, read_accepted_items,
+    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, LocatedBids,
+    PlanError, ShardPlan, read_accepted_items,
 };
 pub use arrival::{AnnouncedBatch, Announcement, ArrivalMessage, ReadmittedBatch};
 pub use batch::{Batch, BatchContent, BatchId, BatchOrigin};
@@ -86,7 +86,7 @@ pub use replica::Replica;
 pub use report::{ControlReport, ReportError, ShardReport};
 pub use resolver::Resolver;
 pub use shard_replica::ShardReplica;
-pub use source::{BatchSource, CacheKey, CacheWrite};
+pub use source::{BatchRange, BatchSource, CacheKey, CacheWrite};
 pub use summary::{Summary, SummaryStatement};
 pub use tally_crypto::Backend;
 

@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::{Batch, BatchId};
 
+/// A part of a batch's [bytes](Batch::bytes).
+pub type BatchRange = (BatchId, std::ops::Range<usize>);
+
 /// Reads batches whose writes are synced, and the caches.
 pub trait BatchSource: Sync {
     /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
@@ -17,7 +20,7 @@ pub trait BatchSource: Sync {
     }
 
     /// Returns the concatenated [`Self::read_range`] of each of `ranges`.
-    fn read_ranges(&self, ranges: &[(BatchId, std::ops::Range<usize>)]) -> Option<Vec<u8>> {
+    fn read_ranges(&self, ranges: &[BatchRange]) -> Option<Vec<u8>> {
         let parts = (ranges.iter()).map(|(id, range)| self.read_range(id, range.clone()));
         Some(parts.collect::<Option<Vec<_>>>()?.concat())
     }

@@ -1,7 +1,6 @@
 //! Signs a proposal, sends it, and follows the nodes' answers until it is decided.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -14,7 +13,7 @@ use tally_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{ExpectedArchive, download_archive};
+use crate::archive::{DownloadOptions, ExpectedArchive, audit_download};
 use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
@@ -166,17 +165,15 @@ impl Proposer {
         round: RoundId,
         output: &Output,
     ) -> anyhow::Result<BTreeSet<Digest>> {
-        let directory = tempfile::tempdir()?;
-        let path = directory.path().join("round.archive");
         let expected = ExpectedArchive {
-            committee: self.client.committee(),
+            committee: self.client.committee().clone(),
             round,
             requires_checkpoint: true,
             is_full: false,
+            thread_count: 0,
         };
-        let check_copy = |path: &Path| expected.check_file(path, output);
-        let download = download_archive(&self.client, round, None, None, &path, output, check_copy);
-        Ok(download.await?.1.adopted_proposals)
+        let download = audit_download(&self.client, &expected, DownloadOptions::default(), output);
+        Ok(download.await?.1.report.adopted_proposals)
     }
 
     /// Decides `proposal` by the documents that outlast its round's archive, if they show whether it is in

@@ -17,7 +17,7 @@ pub use self::status::{describe_phase, find_proposal, format_answers};
 use crate::exit::ExitStatus;
 use crate::output::Output;
 
-/// Show a round's status, results, curves, awards and timings, or download its archive
+/// Show a round's status, results, curves, awards and timings, or download or audit its archive
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally round status
@@ -48,7 +48,8 @@ enum Command {
   tally round curves --output curves.csv")]
     Curves(tables::Arguments),
     Awards(awards::Arguments),
-    Archive(archive::Arguments),
+    Archive(archive::SaveArguments),
+    Audit(archive::AuditArguments),
     Report(report::Arguments),
 }
 
@@ -60,6 +61,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Curves(arguments) => tables::print_curves(&arguments, output),
         Command::Awards(arguments) => awards::print_awards(&arguments, output),
         Command::Archive(arguments) => archive::save_archive(&arguments, output),
+        Command::Audit(arguments) => archive::audit_round(&arguments, output),
         Command::Report(arguments) => report::print_report(&arguments, output),
     }?;
     Ok(ExitStatus::Success)

@@ -109,7 +109,16 @@ fn run_week(process_count: usize) {
         json!([null, 1, null])
     );
     workspace.run_command("round archive --round 1 --output archive", 0);
-    workspace.run_command("audit archive", 0);
+    let stored = workspace.run_json("audit archive", 0);
+    assert_eq!(workspace.run_json("round audit", 0)["audit"], stored);
+    workspace.run_command("round audit --list-bids counted.csv", 2);
+    let full = workspace.run_json("round audit --full --list-bids counted.csv", 0)["audit"].take();
+    assert_eq!(
+        json!([full["is_public"], full["state"], full["claim_count"]]),
+        json!([false, "completed", 12])
+    );
+    let counted = fs::read_to_string(workspace.get_path("counted.csv")).expect("a file");
+    assert_eq!(counted.lines().count(), 1 + 12);
     run_as_carriers(&workspace, "verify --archive archive", &CARRIER_IDS[..4]);
 }
 

@@ -31,7 +31,7 @@ use tally_protocol::{
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-pub use self::archive::ArchiveDownload;
+pub use self::archive::{ArchiveReader, ArchiveRequest, create_archive_file};
 pub use self::awards::RecordReader;
 use self::body::{HttpResponse, describe_error, read_body};
 use self::driver::Driver;

@@ -2,6 +2,8 @@
 
 #![allow(clippy::unwrap_used, reason = "helper functions of tests")]
 
+use std::io::{BufReader, Read};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -9,10 +11,13 @@ use axum::Router;
 use axum::body::{Body, Bytes};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::{StreamExt, stream};
-use tally_client::Client;
+use axum::routing::get;
+use futures_util::{FutureExt, StreamExt, stream};
+use tally_client::{ArchiveReader, ArchiveRequest, Client};
 use tally_protocol::NodeSet;
+use tally_protocol::encoding::encode_versioned;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use crate::fixture::*;
 
@@ -20,10 +25,24 @@ const CHUNK_SIZE: usize = 2_000;
 
 /// `serve` gets whether its node was the first to be asked, and the first byte of the requested range.
 async fn start_nodes(serve: impl Fn(bool, usize) -> Response + Send + Sync + 'static) -> Client {
-    let (shared, mut urls) = (Arc::new((serve, OnceLock::new())), Vec::new());
-    for index in 0..4 {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        urls.push(format!("http://{}", listener.local_addr().unwrap()));
+    start_nodes_with_terms(false, serve).await
+}
+
+/// With `has_terms`, the nodes also serve what the archive's usual size of about 1 MB follows from.
+async fn start_nodes_with_terms(
+    has_terms: bool,
+    serve: impl Fn(bool, usize) -> Response + Send + Sync + 'static,
+) -> Client {
+    let (shared, mut listeners) = (Arc::new((serve, OnceLock::new())), Vec::new());
+    for _ in 0..4 {
+        listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+    }
+    let get_url = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
+    let committee = create_committee(3, listeners.iter().map(get_url).collect::<Vec<_>>());
+    let round = create_round(&committee, ROUND);
+    let terms = encode_versioned(&round.certified().get_terms());
+    let overview = encode_versioned(&create_result(&round, [[1, 2, 3]; 3]).get_overview());
+    for (index, listener) in listeners.into_iter().enumerate() {
         let shared = shared.clone();
         let handle_request = move |headers: HeaderMap| async move {
             let start = headers.get(header::RANGE).map_or(0, |range| {
@@ -32,9 +51,14 @@ async fn start_nodes(serve: impl Fn(bool, usize) -> Response + Send + Sync + 'st
             });
             (shared.0)(*shared.1.get_or_init(|| index) == index, start)
         };
-        tokio::spawn(axum::serve(listener, Router::new().fallback(handle_request)).into_future());
+        let mut router = Router::new().route("/v1/rounds/1/archive", get(handle_request));
+        if has_terms {
+            router = (router.route("/v1/rounds/1/terms", get(terms.clone())))
+                .route("/v1/rounds/1/result/overview", get(overview.clone()));
+        }
+        tokio::spawn(axum::serve(listener, router).into_future());
     }
-    Client::new(create_committee(3, urls)).unwrap()
+    Client::new(committee).unwrap()
 }
 
 /// Sends `size` times `byte` from `start` on, with a chunk every `interval_ms`.
@@ -54,6 +78,28 @@ fn send_bytes(byte: u8, start: usize, size: usize, interval_ms: u64) -> Response
     ];
     let chunks = stream::iter((start..size).step_by(CHUNK_SIZE)).then(send_chunk);
     (status, headers, Body::from_stream(chunks)).into_response()
+}
+
+/// Streams copies to a reader that rejects any byte but 1. `counter` counts the rejected copies.
+async fn read_true_archive(client: &Client, size: usize, counter: Arc<AtomicUsize>) {
+    let read_copy = move |reader: ArchiveReader| {
+        let mut size = 0;
+        for byte in BufReader::new(reader).bytes() {
+            if byte.ok()? != 1 {
+                counter.fetch_add(1, Ordering::Relaxed);
+                return None;
+            }
+            size += 1;
+        }
+        Some(size)
+    };
+    let request = ArchiveRequest {
+        round: ROUND,
+        reader_key: None,
+        excluded: NodeSet::default(),
+    };
+    let result = client.stream_archive(request, read_copy, |_| {}).await;
+    assert_eq!(result.unwrap().1, size);
 }
 
 /// The larger archive does not fit into a trial, so it is resumed.
@@ -79,25 +125,27 @@ async fn slow_false_archive_is_overtaken() {
 async fn false_archive_of_a_tried_node_does_not_restart_the_download() {
     const SIZE: usize = 900 * CHUNK_SIZE;
     let starts = Arc::new(Mutex::new(Vec::new()));
-    let served_starts = starts.clone();
+    let rejection_count = Arc::new(AtomicUsize::new(0));
+    let (served_starts, counter) = (starts.clone(), rejection_count.clone());
     let client = start_nodes(move |is_first, start| {
         if !is_first {
             return "false".into_response();
         }
         served_starts.lock().unwrap().push(start);
-        send_bytes(1, start, SIZE, if start == 0 { 100 } else { 0 })
+        let (head, body) = send_bytes(1, start, SIZE, 0).into_parts();
+        let counter = counter.clone();
+        let delay_until_rejection = move |chunk| {
+            let delay_ms = 100 * u64::from(counter.load(Ordering::Relaxed) == 0);
+            tokio::time::sleep(Duration::from_millis(delay_ms)).map(|()| chunk)
+        };
+        let chunks = body.into_data_stream().then(delay_until_rejection);
+        Response::from_parts(head, Body::from_stream(chunks))
     })
     .await;
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("archive");
-    let mut download = client.create_archive_download(ROUND, None, &path);
-    let mut excluded = NodeSet::default();
-    while std::fs::read(&path).unwrap_or_default() != vec![1; SIZE] {
-        excluded.insert(download.read_copy(excluded, |_| {}).await.unwrap());
-    }
+    read_true_archive(&client, SIZE, rejection_count.clone()).await;
     let starts = starts.lock().unwrap();
     assert!(
-        excluded.len() > 1 && !starts[1..].contains(&0),
+        rejection_count.load(Ordering::Relaxed) > 0 && !starts[1..].contains(&0),
         "{starts:?}"
     );
 }
@@ -152,21 +200,60 @@ async fn tried_node_continues_beside_a_source_that_was_fast_only_at_first() {
     assert!(starts.iter().any(|start| *start > 0), "{starts:?}");
 }
 
-/// The true archive takes 4 s, which no trial of the first half minute lasts.
+/// The false copy never ends, and no true one arrives before the client has closed it.
 #[tokio::test]
-#[should_panic(expected = "known issue: a fast false source delays the archive")]
-async fn known_issue_fast_false_source_is_left_within_four_times_the_download() {
-    let client = start_nodes(|is_first, start| match is_first {
-        true => send_bytes(0, start, 15_000 * CHUNK_SIZE, 10),
-        false => send_bytes(1, start, 40 * CHUNK_SIZE, 100),
+async fn false_source_is_left_at_its_first_false_byte() {
+    const SIZE: usize = 40 * CHUNK_SIZE;
+    let (sender, receiver) = watch::channel(());
+    let sender = Mutex::new(Some(sender));
+    let client = start_nodes(move |is_first, start| {
+        let (guard, mut receiver) = (
+            sender.lock().unwrap().take_if(|_| is_first),
+            receiver.clone(),
+        );
+        let chunks = match is_first {
+            true => send_bytes(0, start, usize::MAX, 10),
+            false => send_bytes(1, start, SIZE, 0),
+        };
+        let wait_for_close = async move { is_first || receiver.changed().await.is_err() };
+        let chunks = stream::once(wait_for_close)
+            .filter_map(async |_| None)
+            .chain(chunks.into_body().into_data_stream())
+            .inspect(move |_| _ = guard.is_some());
+        Body::from_stream(chunks).into_response()
+    })
+    .await;
+    let rejection_count = Arc::new(AtomicUsize::new(0));
+    read_true_archive(&client, SIZE, Arc::clone(&rejection_count)).await;
+    assert_eq!(rejection_count.load(Ordering::Relaxed), 1);
+}
+
+/// The source's bytes are never false, and no other node is faster. Those end their copy only once two
+/// of them are asked at the same time, which trials alone never do.
+#[tokio::test]
+async fn second_copy_starts_once_the_source_exceeds_the_usual_size() {
+    let other_nodes = Arc::new(());
+    let has_second_copy = Arc::new(AtomicBool::new(false));
+    let client = start_nodes_with_terms(true, move |is_first, start| {
+        let endless = send_bytes(1, start, usize::MAX, 100).into_body();
+        if is_first {
+            let burst = stream::once(async { Ok(vec![1; 4 << 20].into()) });
+            return Body::from_stream(burst.chain(endless.into_data_stream())).into_response();
+        }
+        let (guard, has_second_copy) = (other_nodes.clone(), has_second_copy.clone());
+        let chunks = (endless.into_data_stream().enumerate()).take_while(move |(index, _)| {
+            // The response to a request that was only a hedge is closed by then.
+            let is_second = *index > 10 && Arc::strong_count(&guard) > 2;
+            std::future::ready(!has_second_copy.fetch_or(is_second, Ordering::Relaxed))
+        });
+        Body::from_stream(chunks.map(|(_, chunk)| chunk)).into_response()
     })
     .await;
     let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("archive");
-    let download = client.download_archive(ROUND, None, &path, NodeSet::default(), |_| {});
-    let result = tokio::time::timeout(Duration::from_secs(16), download).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a fast false source delays the archive"
-    );
+    let (path, mut max_size) = (directory.path().join("archive"), 0);
+    let report_size = |size: u64| max_size = size.max(max_size);
+    let result = client.download_archive(ROUND, None, &path, NodeSet::default(), report_size);
+    let result = tokio::time::timeout(Duration::from_secs(300), result).await;
+    result.unwrap().unwrap();
+    assert!(std::fs::metadata(path).unwrap().len() < max_size);
 }

@@ -18,9 +18,9 @@ use tally_protocol::{
 use tally_replica::{AcceptedItems, read_accepted_items};
 
 use super::access::{Confidential, Reader};
-use super::archive::Batches;
 use super::openapi::Binary;
 use super::routing::Target;
+use super::shard_batches::Batches;
 use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};

@@ -2,6 +2,7 @@
 
 mod access;
 mod archive;
+mod archive_stream;
 mod awards;
 mod cache;
 mod carriers;
@@ -93,6 +94,8 @@ pub(crate) struct Api {
     main_slot: Arc<Slot>,
     is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
+    /// A permit for each download of an archive that reads ahead.
+    fast_downloads: Arc<Semaphore>,
     status: StatusCache,
     /// For the current round, and for those that have ended.
     caches: [Caches; 2],
@@ -128,6 +131,7 @@ impl Api {
             inventory,
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
+            fast_downloads: Arc::new(Semaphore::new(archive::MAX_FAST_DOWNLOADS)),
             is_behind_proxy: config.is_behind_proxy,
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),

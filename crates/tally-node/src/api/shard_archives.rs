@@ -1,15 +1,19 @@
 //! Joins the shards' parts of a round's archive to the coordinator's.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use tally_protocol::{CertifiedRound, ItemKind, RoundId, ShardIndex};
 use tally_replica::{AcceptedItems, ArchivePlan};
+use tokio::sync::mpsc;
 
 use super::Api;
-use super::archive::Batches;
-use super::shard_batches::{MergedBatches, RemoteBatches, Source};
+use super::archive_stream::{Archive, READ_AHEAD_CHUNKS, ReadOptions, Source};
+use super::shard_batches::Batches;
 use super::shard_requests::ShardQuery;
 use super::sources::create_unavailable_error;
 use crate::http::HttpResult;
@@ -83,12 +87,12 @@ impl Api {
             .await
     }
 
-    /// Returns a plan with only the batches of `shard`, and where to read them.
+    /// Returns a plan with only the batches of `shard`.
     async fn fetch_shard_plan(
         self: &Arc<Self>,
         (round, has_claims): (RoundId, bool),
         shard: ShardIndex,
-    ) -> HttpResult<(Arc<ArchivePlan>, Source)> {
+    ) -> HttpResult<Arc<ArchivePlan>> {
         let mut items = Vec::new();
         loop {
             let query = ShardQuery::Plan {
@@ -103,36 +107,53 @@ impl Api {
                 break;
             }
         }
-        let source = match self.shards.get_slot(shard) {
-            Some(slot) => {
-                Source::Local(self.open_shard_archive(&slot, round).await?.batches.clone())
-            }
-            None => Source::Remote(RemoteBatches::new(self, round, shard)),
-        };
         let mut plan = ArchivePlan::default();
         (plan.bids, plan.claim_batches) =
             (items.into_iter()).partition(|(id, _)| id.kind == Some(ItemKind::Bid));
-        Ok((Arc::new(plan), source))
+        Ok(Arc::new(plan))
     }
 
-    /// Returns the plan and the batches of the whole archive, given those of the coordinator.
-    pub(super) async fn attach_shards(
-        self: &Arc<Self>,
-        plan: Arc<ArchivePlan>,
-        batches: Batches,
-    ) -> HttpResult<(Arc<ArchivePlan>, Batches)> {
-        let is_sharded = |round: &&CertifiedRound| round.manifest.shard_count.get() > 1;
+    /// Returns the source of the whole archive, given that of the coordinator's part.
+    pub(super) async fn attach_shards(self: &Arc<Self>, source: Source) -> HttpResult<Source> {
+        let (plan, is_sharded) = (&source.plan, |round: &&CertifiedRound| {
+            round.manifest.shard_count.get() > 1
+        });
         let Some(round) = (plan.result.as_ref().and(plan.round.as_ref())).filter(is_sharded) else {
-            return Ok((plan, batches));
+            return Ok(source);
         };
-        let scope = (round.keys.statement.round, plan.declarations.is_some());
+        let scope = (source.round, plan.declarations.is_some());
         let fetch_plan = |index| self.fetch_shard_plan(scope, ShardIndex(index));
-        let parts = try_join_all((0..round.manifest.shard_count.get()).map(fetch_plan)).await?;
+        let plans = try_join_all((0..round.manifest.shard_count.get()).map(fetch_plan)).await?;
         Ok(run_blocking(move || {
-            let plans = Vec::from_iter(parts.iter().map(|(plan, _)| plan.clone()));
-            let merged: Batches = Arc::new(MergedBatches::new(batches, parts));
-            (Arc::new(plan.with_shards(&plans)), merged)
+            let shards = (0..).map(ShardIndex).zip(&plans).flat_map(|(shard, plan)| {
+                (plan.bids.iter().chain(&plan.claim_batches)).map(move |(id, _)| (*id, shard))
+            });
+            Source {
+                shards: Arc::new(shards.collect()),
+                plan: Arc::new(source.plan.with_shards(&plans)),
+                ..source
+            }
         })
         .await)
+    }
+
+    /// Sends the full archive of a plan that is not stored yet to `sender`, until that is closed.
+    pub(super) async fn send_archive(
+        self: Arc<Self>,
+        source: Source,
+        sender: mpsc::Sender<Bytes>,
+    ) -> HttpResult<()> {
+        let source = self.attach_shards(source).await?;
+        let archive = Arc::new(run_blocking(|| Archive::create_full(source)).await);
+        let options = ReadOptions {
+            chunk_count: READ_AHEAD_CHUNKS,
+            payer: None,
+        };
+        let indices = 0..archive.chunk_count();
+        let mut chunks = pin!(self.read_chunks(|| Ok(archive.clone()), indices, options));
+        while let Some(chunk) = chunks.try_next().await?
+            && sender.send(chunk).await.is_ok()
+        {}
+        Ok(())
     }
 }

@@ -1,18 +1,16 @@
 //! What a coordinator asks its shards. A slot of its own process and one on a further machine run the
 //! same handler.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::encoding::encode;
 use tally_protocol::{RoundId, ShardIndex};
-use tally_replica::BatchId;
 
 use super::Api;
 use super::participation::count_bids;
-use super::shard_batches::read_leading_batches;
+use super::shard_batches::BatchQuery;
 use super::sources::create_unavailable_error;
 use crate::backfill::ShardUpdate;
 use crate::http::{HttpError, HttpResult};
@@ -29,10 +27,8 @@ pub(super) enum ShardQuery {
         start: u32,
         has_claims: bool,
     },
-    /// The result of [`read_leading_batches`].
-    Batches(RoundId, Vec<BatchId>),
-    /// The concatenated bytes.
-    Ranges(RoundId, Vec<(BatchId, Range<usize>)>),
+    /// The reply to that query.
+    Batches(RoundId, BatchQuery),
     /// A `ShardState`.
     Update(ShardUpdate),
 }
@@ -76,9 +72,6 @@ impl Api {
             let slot = self.get_shard_slot(shard)?;
             self.open_shard_archive(&slot, round).await
         };
-        let require_part = |round, part: Option<Vec<u8>>| {
-            part.ok_or_else(|| create_unavailable_error("archive", round))
-        };
         let answer = async {
             match query {
                 ShardQuery::Participation(round) => Ok(encode(
@@ -91,17 +84,12 @@ impl Api {
                 } => {
                     let archive = open_archive(round).await?;
                     let read = move || Some(encode(&archive.get_page(start, has_claims)?));
-                    require_part(round, run_blocking(read).await)
+                    (run_blocking(read).await)
+                        .ok_or_else(|| create_unavailable_error("archive", round))
                 }
-                ShardQuery::Batches(round, ids) => {
-                    let archive = open_archive(round).await?;
-                    let read = move || encode(&read_leading_batches(&*archive.batches, &ids));
-                    Ok(run_blocking(read).await)
-                }
-                ShardQuery::Ranges(round, ranges) => {
-                    let archive = open_archive(round).await?;
-                    let read = move || Some(encode(&archive.batches.read_ranges(&ranges)?));
-                    require_part(round, run_blocking(read).await)
+                ShardQuery::Batches(round, query) => {
+                    let batches = open_archive(round).await?.batches.clone();
+                    self.answer_batch_query(round, batches, query).await
                 }
                 ShardQuery::Update(update) => Ok(encode(&self.apply_update(shard, update).await?)),
             }

@@ -7,8 +7,10 @@ use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
 use tally_protocol::{Manifest, ShardIndex};
 use tokio::runtime::Handle;
+use tokio::sync::mpsc;
 
 use super::Api;
+use super::archive_stream::Source;
 use super::shard_requests::ShardQuery;
 use crate::backfill::{ShardState, ShardUpdate};
 use crate::http::HttpResult;
@@ -88,9 +90,21 @@ impl Api {
         }
         let (weak_api, runtime) = (Arc::downgrade(&self), Handle::current());
         self.inventory.shard_reader.get_or_init(|| {
-            Box::new(move |plan, batches| {
+            Box::new(move |(plan, checkpoint, batches), write_chunk| {
                 let api = weak_api.upgrade().context("the node is stopping")?;
-                let task = runtime.spawn(async move { api.attach_shards(plan, batches).await });
+                let source = Source {
+                    round: checkpoint.statement.round,
+                    plan,
+                    checkpoint: Some(checkpoint),
+                    batches,
+                    shards: Arc::default(),
+                    is_provisional: false,
+                };
+                let (sender, mut chunks) = mpsc::channel(1);
+                // A shutdown of the runtime cancels the task, and so ends both waits.
+                let task = runtime.spawn(api.send_archive(source, sender));
+                std::iter::from_fn(|| chunks.blocking_recv())
+                    .try_for_each(|chunk| write_chunk(&chunk))?;
                 (runtime.block_on(task)?).map_err(|error| anyhow!(error.0.message))
             })
         });

@@ -11,7 +11,7 @@ use tally_protocol::{
 use tally_replica::{ArchivePlan, Driver};
 
 use super::Api;
-use super::archive::Archive;
+use super::archive_stream::Archive;
 use super::cache::Cache;
 use super::documents::Document;
 use super::ended::EndedOutcomes;

@@ -18,7 +18,7 @@ use super::client::Client;
 use super::inspection::{RoundState, get_shard_count};
 use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
 use super::reports::Reports;
-use super::shards::Availability;
+use super::shards::{Availability, ControlArchive};
 use crate::storage::Restoration;
 
 /// The size of a plan up to its result, and so until its number of bids is known.
@@ -147,12 +147,12 @@ impl Client {
             return Ok(());
         }
         tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
-        let (plan, batches) = (Arc::new(plan), restoration.batches.clone());
-        let (whole_plan, batches) = match inventory.shard_reader.get() {
-            Some(attach_shards) => attach_shards(plan.clone(), batches)?,
-            None => (plan.clone(), batches as _),
-        };
-        self.audit_archive(&whole_plan, &checkpoint, &*batches)?;
+        let plan = Arc::new(plan);
+        self.audit_archive((
+            plan.clone(),
+            checkpoint.clone(),
+            restoration.batches.clone(),
+        ))?;
         restoration.finish(&plan, checkpoint, end_time)?;
         tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
         Ok(())
@@ -256,22 +256,23 @@ impl Client {
         Ok(byte_count)
     }
 
-    fn audit_archive(
-        &self,
-        plan: &ArchivePlan,
-        checkpoint: &Certificate<Checkpoint>,
-        batches: &dyn BatchSource,
-    ) -> Result<()> {
-        let chain = self.inventory.storage.get_chain();
+    fn audit_archive(&self, archive: ControlArchive) -> Result<()> {
+        let (chain, plan) = (self.inventory.storage.get_chain(), archive.0.clone());
         let (reader, mut writer) = io::pipe()?;
+        let mut write_chunk = move |chunk: &[u8]| {
+            self.sleep(Duration::ZERO)?;
+            anyhow::Ok(writer.write_all(chunk)?)
+        };
         std::thread::scope(|scope| {
-            let thread = scope.spawn(move || {
-                plan.list_pieces(Some(checkpoint))
-                    .iter()
-                    .try_for_each(|piece| {
-                        self.sleep(Duration::ZERO)?;
-                        anyhow::Ok(writer.write_all(&piece.encode(batches)?)?)
-                    })
+            let thread = scope.spawn(move || match self.inventory.shard_reader.get() {
+                Some(read_shards) if get_shard_count(&archive.0) > 1 => {
+                    read_shards(archive, &mut write_chunk)
+                }
+                _ => {
+                    let (plan, checkpoint, batches) = archive;
+                    (plan.list_pieces(Some(&checkpoint)).iter())
+                        .try_for_each(|piece| write_chunk(&piece.encode(&*batches)?))
+                }
             });
             let reader = BufReader::new(reader);
             let audit = tally_audit::audit_archive(&chain, reader, self.audit_thread_count);

@@ -19,12 +19,16 @@ use super::Inventory;
 use super::protocol::ArchiveState;
 use crate::storage::{Abandonment, StoredRound};
 
-type Archive = (Arc<ArchivePlan>, Arc<dyn BatchSource + Send + Sync>);
+/// A coordinator's plan, the checkpoint and the plan's batches.
+pub(super) type ControlArchive = (
+    Arc<ArchivePlan>,
+    Certificate<Checkpoint>,
+    Arc<dyn BatchSource + Send + Sync>,
+);
 
-/// Adds the shards' parts to a coordinator's plan and batches. It blocks.
-pub(crate) type ShardReader = Box<
-    dyn Fn(Arc<ArchivePlan>, Arc<dyn BatchSource + Send + Sync>) -> Result<Archive> + Send + Sync,
->;
+/// Passes the chunks of the full archive, with the shards' parts, to its second argument. It blocks.
+pub(crate) type ShardReader =
+    Box<dyn Fn(ControlArchive, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Send + Sync>;
 
 /// A coordinator's whole state for one shard, so an update that is lost or repeated does no harm.
 #[derive(BorshSerialize, BorshDeserialize)]

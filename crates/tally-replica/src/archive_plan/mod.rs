@@ -15,7 +15,7 @@ use tally_protocol::{
     Declarations, Format, PublishedResult,
 };
 
-pub use self::public::{CiphertextIndexer, CiphertextRun};
+pub use self::public::{CiphertextIndexer, CiphertextRun, LocatedBids};
 pub use self::shard::{PlanError, ShardPlan};
 use crate::{BatchId, BatchSource};
 
@@ -251,7 +251,10 @@ impl ArchivePiece {
         let entries = match self {
             Self::Magic(format) => return Ok(get_magic(*format).into()),
             Self::Inline(entry) => return Ok(entry.to_frame()),
-            Self::Ciphertexts(run) => vec![run.read_entry(source)?],
+            Self::Ciphertexts(run) => {
+                return run
+                    .encode_frame(&source.read_ranges(&run.list_ranges()).unwrap_or_default());
+            }
             Self::Record(id) => {
                 Vec::from_iter(read_batch(id, source)?.record().cloned().map(Entry::Record))
             }

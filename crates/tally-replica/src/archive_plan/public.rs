@@ -6,19 +6,20 @@
 use std::io;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use tally_protocol::archive::Entry;
 use tally_protocol::encoding::hash;
 use tally_protocol::{
-    Certificate, Checkpoint, ClosedSetBuilder, Digest, LaneIndex, Ranking, VerifiedRound,
+    Certificate, Checkpoint, ClosedSet, ClosedSetBuilder, Digest, ItemId, LaneIndex, Ranking,
+    ShardIndex, VerifiedRound,
 };
 
-use super::{ArchivePiece, ArchivePlan, read_batch};
-use crate::{BatchId, BatchSource};
+use super::{AcceptedItems, ArchivePiece, ArchivePlan, read_batch};
+use crate::{BatchId, BatchRange, BatchSource};
 
 /// The number of ciphertexts in one entry, which is about 300 kB.
 const RUN_LENGTH: usize = 128;
-/// The number of bytes after which [`CiphertextIndexer::read_batches`] returns.
-const READ_SIZE: usize = 16 << 20;
 
 /// Where a ciphertext starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,13 +29,50 @@ struct Location {
     offset: u32,
 }
 
-/// Finds the ciphertexts of a plan's accepted bids.
+/// The accepted bids of one batch, in a fiftieth of its size.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct LocatedBids {
+    /// That of all their carriers.
+    shard: ShardIndex,
+    /// Each bid's lane and id, the digest of its ciphertexts, and their offset in the batch.
+    bids: Vec<(LaneIndex, ItemId, Digest, u32)>,
+}
+
+impl LocatedBids {
+    /// Reads one of [`ArchivePlan::bids`].
+    pub fn read(
+        round: &VerifiedRound,
+        (id, flags): &AcceptedItems,
+        source: &dyn BatchSource,
+    ) -> io::Result<Self> {
+        let batch = read_batch(id, source)?;
+        let accepted = (batch.locate_items().zip(flags))
+            .filter_map(|(bid, is_accepted)| is_accepted.then_some(bid));
+        let bids = Vec::from_iter(accepted);
+        let carriers = (batch.submissions().iter())
+            .flat_map(|each| each.items().map(|_| &each.header().carrier));
+        let carrier = carriers.zip(flags).find(|(_, is_accepted)| **is_accepted);
+        let digests = round.hash_ciphertexts(bids.iter().map(|(_, item, _)| &item.bytes[..]));
+        let bids = (bids.into_iter().zip(digests))
+            .map(|((id, item, offset), digest)| (item.lane, id, digest, offset as u32));
+        Ok(Self {
+            shard: carrier
+                .map_or_else(ShardIndex::default, |(key, _)| round.get_carrier_shard(key)),
+            bids: bids.collect(),
+        })
+    }
+}
+
+/// Sorts the ciphertexts of a plan's accepted bids.
 pub struct CiphertextIndexer {
     round: Arc<VerifiedRound>,
     plan: Arc<ArchivePlan>,
-    next_batch_index: usize,
     ids: ClosedSetBuilder,
     lanes: Vec<Vec<(Digest, Location)>>,
+}
+
+fn create_mismatch_error() -> io::Error {
+    io::Error::other("the located bids are not those that the result certifies")
 }
 
 impl CiphertextIndexer {
@@ -44,53 +82,46 @@ impl CiphertextIndexer {
         Self {
             round,
             plan,
-            next_batch_index: 0,
             ids: ClosedSetBuilder::new(lane_count),
             lanes: vec![Vec::new(); lane_count],
         }
     }
 
-    /// Whether every batch has been read.
-    pub fn is_complete(&self) -> bool {
-        self.next_batch_index == self.plan.bids.len()
-    }
-
-    /// Reads the next few batches.
-    pub fn read_batches(&mut self, source: &dyn BatchSource) -> io::Result<()> {
-        let mut size = 0;
-        while size < READ_SIZE
-            && let Some((id, flags)) = self.plan.bids.get(self.next_batch_index)
-        {
-            let batch = read_batch(id, source)?;
-            let accepted = (batch.locate_items().zip(flags))
-                .filter_map(|(bid, is_accepted)| is_accepted.then_some(bid));
-            let bids = Vec::from_iter(accepted);
-            // Every accepted item of a batch is of one shard.
-            let carriers = (batch.submissions().iter())
-                .flat_map(|each| each.items().map(|_| &each.header().carrier));
-            if let Some((key, _)) = carriers.zip(flags).find(|(_, is_accepted)| **is_accepted) {
-                self.ids.select_shard(self.round.get_carrier_shard(key));
-            }
-            let digests =
-                (self.round).hash_ciphertexts(bids.iter().map(|(_, item, _)| &item.bytes[..]));
-            for ((id, item, offset), digest) in bids.into_iter().zip(digests) {
-                let location = Location {
-                    batch_index: self.next_batch_index as u32,
-                    offset: offset as u32,
-                };
-                self.ids.add_bid(item.lane, &id);
-                self.lanes[item.lane.0 as usize].push((digest, location));
-            }
-            size += batch.bytes().len();
-            self.next_batch_index += 1;
+    /// Adds the batch at `batch_index` of [`ArchivePlan::bids`]. Those of one shard must be added in order.
+    pub fn add_batch(&mut self, batch_index: usize, located: LocatedBids) -> io::Result<()> {
+        if located.shard.0 >= self.round.shard_count().get() {
+            return Err(create_mismatch_error());
+        }
+        self.ids.select_shard(located.shard);
+        for (lane, id, digest, offset) in located.bids {
+            let location = Location {
+                batch_index: batch_index as u32,
+                offset,
+            };
+            let bids = self.lanes.get_mut(lane.0 as usize);
+            bids.ok_or_else(create_mismatch_error)?
+                .push((digest, location));
+            self.ids.add_bid(lane, &id);
         }
         Ok(())
     }
 
-    /// Returns the public archive's pieces in order, once [`Self::is_complete`].
-    pub fn list_pieces(self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {
+    /// Returns the public archive's pieces in order. It fails unless the added bids are the result's.
+    pub fn list_pieces(
+        self,
+        checkpoint: Option<&Certificate<Checkpoint>>,
+    ) -> io::Result<Vec<ArchivePiece>> {
+        let id_digests = self.ids.list_id_digests(&self.round);
+        let list_digests = |bids: &Vec<(Digest, _)>| Vec::from_iter(bids.iter().map(|bid| bid.0));
+        let sets = (id_digests.par_iter().copied()).zip(self.lanes.par_iter().map(list_digests));
+        let certified = self.plan.result.iter().flat_map(|result| &result.lanes);
+        if !(certified.map(|lane| lane.bids))
+            .eq(ClosedSet::from_ciphertexts(&self.round, sets).lanes)
+        {
+            return Err(create_mismatch_error());
+        }
         let batches: Arc<[BatchId]> = self.plan.bids.iter().map(|(id, _)| *id).collect();
-        let mut pieces = vec![Entry::IdDigests(self.ids.list_id_digests(&self.round)).into()];
+        let mut pieces = vec![Entry::IdDigests(id_digests).into()];
         for (lane, mut bids) in (0..).map(LaneIndex).zip(self.lanes) {
             bids.sort_unstable();
             let run_length =
@@ -109,8 +140,7 @@ impl CiphertextIndexer {
         let totals = self.plan.declarations.iter().map(|(_, declarations)| {
             Entry::DeclaredTotals(Ranking::new(&self.round, declarations).list_totals()).into()
         });
-        self.plan
-            .arrange_pieces(pieces.into_iter(), totals, checkpoint)
+        Ok((self.plan).arrange_pieces(pieces.into_iter(), totals, checkpoint))
     }
 }
 
@@ -135,27 +165,34 @@ impl CiphertextRun {
         header.len() + self.locations.len() * self.round.get_ciphertexts_size(self.lane)
     }
 
-    pub(crate) fn read_entry(&self, source: &dyn BatchSource) -> io::Result<Entry> {
+    /// The bytes from the first unit's ciphertext to the end of the last unit's.
+    fn get_range_size(&self) -> usize {
         let layout = self.round.layout();
         let unit_count = usize::from(self.round.manifest().get_max_units(self.lane).get());
-        // It reaches from the first unit's ciphertext to the end of the last unit's.
-        let size = (unit_count - 1) * layout.bid_size() + layout.ciphertext_size();
-        let get_id = |location: &Location| &self.batches[location.batch_index as usize];
-        let ranges = Vec::from_iter(self.locations.iter().map(|location| {
+        (unit_count - 1) * layout.bid_size() + layout.ciphertext_size()
+    }
+
+    /// Returns where the ciphertexts are.
+    pub fn list_ranges(&self) -> Vec<BatchRange> {
+        let size = self.get_range_size();
+        Vec::from_iter(self.locations.iter().map(|location| {
             let start = location.offset as usize;
-            (*get_id(location), start..start + size)
-        }));
-        let bids = source.read_ranges(&ranges).unwrap_or_default();
-        let ciphertexts = (bids.chunks_exact(size)).map(|bid| self.round.extract_ciphertexts(bid));
-        let bytes = Vec::from_iter(ciphertexts).concat();
+            (
+                self.batches[location.batch_index as usize],
+                start..start + size,
+            )
+        }))
+    }
+
+    /// Returns the run's frame, given the concatenated content of [`Self::list_ranges`]. After an error,
+    /// read those batches whole, which starts the repair of a damaged one.
+    pub fn encode_frame(&self, bids: &[u8]) -> io::Result<Vec<u8>> {
+        let bids = bids.chunks_exact(self.get_range_size());
+        let bytes = Vec::from_iter(bids.map(|bid| self.round.extract_ciphertexts(bid))).concat();
         if compute_checksum(&self.round.hash_ciphertext_run(self.lane, &bytes)) != self.checksum {
-            // Reading a damaged batch whole starts its repair.
-            for location in &self.locations {
-                read_batch(get_id(location), source)?;
-            }
             let message = format!("a ciphertext of lane {} was misread", self.lane);
             return Err(io::Error::other(message));
         }
-        Ok(Entry::Ciphertexts(self.lane, bytes))
+        Ok(Entry::Ciphertexts(self.lane, bytes).to_frame())
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tally_audit::{Report, audit_archive};
 use tally_protocol::VerifiedRound;
-use tally_replica::{ArchivePlan, BatchSource, CiphertextIndexer};
+use tally_replica::{ArchivePlan, BatchSource, CiphertextIndexer, LocatedBids};
 
 use super::require;
 use crate::{Promise, Violation};
@@ -17,11 +17,11 @@ fn audit_public_archive(
     full: &Report,
 ) -> Result<Report, Box<dyn Error>> {
     let mut indexer = CiphertextIndexer::new(round.clone(), Arc::new(plan.clone()));
-    while !indexer.is_complete() {
-        indexer.read_batches(source)?;
+    for (index, items) in plan.bids.iter().enumerate() {
+        indexer.add_batch(index, LocatedBids::read(round, items, source)?)?;
     }
     let mut archive = Vec::new();
-    for piece in indexer.list_pieces(full.checkpoint.as_ref()) {
+    for piece in indexer.list_pieces(full.checkpoint.as_ref())? {
         archive.extend(piece.encode(source)?);
     }
     Ok(audit_archive(round.committee(), &archive[..], 1)?)

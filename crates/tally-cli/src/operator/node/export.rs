@@ -1,7 +1,7 @@
 //! `tally node export`: saves and audits an archive, after which retention may delete the round.
 
 use std::fs::File;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use tally_client::Client;
@@ -11,7 +11,7 @@ use tally_protocol::RoundId;
 use tally_protocol::api::encode_base64;
 
 use super::admin_client::AdminClient;
-use crate::archive::{ExpectedArchive, download_archive};
+use crate::archive::{DownloadOptions, ExpectedArchive, audit_download};
 use crate::exit::ExitStatus;
 use crate::files::read_committee;
 use crate::output::Output;
@@ -78,21 +78,25 @@ pub async fn run(
     }
 
     let expected = ExpectedArchive {
-        committee: &committee,
+        committee,
         round,
         requires_checkpoint: true,
         is_full: true,
+        thread_count: 0,
     };
-    let check_copy = |path: &Path| expected.check_file(path, output);
     let report = if path.exists() {
-        check_copy(&path)?
+        expected
+            .check_file(&path, output)?
             .map_err(|defect| ExitStatus::Failed.attach(anyhow!("{} {defect}", path.display())))?
     } else {
         let client = Client::new(setup.committee.clone())?;
-        let (key, node) = (Some(&setup.key), Some(setup.node));
-        download_archive(&client, round, key, node, &path, output, check_copy)
-            .await?
-            .1
+        let options = DownloadOptions {
+            reader_key: Some(&setup.key),
+            first_node: Some(setup.node),
+            path: Some(&path),
+        };
+        let (_, copy) = audit_download(&client, &expected, options, output).await?;
+        copy.report
     };
     let stored = (status.disk.stored_rounds.into_iter()).find(|stored| stored.round == round);
     let actual = (report.checkpoint.as_ref()).map(|end| encode_base64(&end.statement));

@@ -128,11 +128,14 @@ async fn each_request_is_served_by_its_shards_machine_until_the_round_is_cancell
         let (other, query) = ((0, !process.1), format!("shard={}", bidder.shard));
         let answers = network.query_outcomes(process, &query, submission).await;
         assert!(has_receipt(&round, bidder.shard, &answers.unwrap()));
+        // A node can have a receipt from its peers before it has verified the bid, and lists it only then.
+        let resource = format!("carriers/{}/submissions", bidder.key.public_key());
+        let get_list = async || network.get_signed(process, &resource, &bidder.key).await;
+        wait_until(async || get_list().await != Err(ErrorCode::NotAvailable)).await;
         assert_eq!(list_submissions(&network, 0, bidder).await.len(), 1);
         let entry_path = format!("/v1/rounds/1/carriers/{}", bidder.key.public_key());
         assert!(network.get(other, &entry_path).await.is_ok());
 
-        let resource = format!("carriers/{}/submissions", bidder.key.public_key());
         let errors = [
             network.submit(other, submission).await.err(),
             network
