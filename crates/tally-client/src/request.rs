@@ -1,10 +1,13 @@
 //! The requests that an [`Operation`](crate::Operation) makes, and their form in HTTP.
 
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode, NodeStatus, OutcomesRequest};
-use tally_protocol::{Answers, Committee, NodeId, RoundId, Submission};
+use tally_protocol::api::{
+    AnswersResponse, ApiError, ErrorCode, NodeStatus, OutcomesRequest, Storage,
+};
+use tally_protocol::{Answer, Answers, Committee, Digest, NodeId, RoundId, Submission};
 
 use crate::{Document, MAX_DOCUMENT_SIZE};
 
@@ -49,6 +52,36 @@ pub enum Call {
     Document(Document),
 }
 
+impl fmt::Display for Call {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Submit {
+                preceding,
+                submission,
+                wait,
+            } => {
+                write!(formatter, "upload, wait {wait:.0?}")?;
+                (preceding.iter().chain([submission])).try_for_each(|part| {
+                    write!(
+                        formatter,
+                        ", {:.6} of {} bytes",
+                        part.id(),
+                        part.bytes().len()
+                    )
+                })
+            }
+            Self::Outcomes { query, wait, .. } => write!(
+                formatter,
+                "query of {:.6}, wait {wait:.0?}, entry node {:?}, certificate {}",
+                query.submission.unwrap_or(Digest([0; 32])),
+                query.entry_node.map(|node| node.0),
+                query.arrival.is_some()
+            ),
+            call => write!(formatter, "{call:?}"),
+        }
+    }
+}
+
 /// One request to one node.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
@@ -73,6 +106,34 @@ pub enum Response {
     Error(ApiError),
     /// The connection failed, the request timed out, or the reply cannot be parsed.
     Failed(String),
+}
+
+impl fmt::Display for Response {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Answers(answers) => {
+                let count = |is_counted: fn(&Answer) -> bool| {
+                    (answers.items.iter().filter(|item| is_counted(&item.1))).count()
+                };
+                write!(
+                    formatter,
+                    "{} receipts, {} refusals, {} arrival certificates, delay certificate {}, {:?}",
+                    count(|answer| matches!(answer, Answer::Decided { .. })),
+                    count(|answer| matches!(answer, Answer::Refused(_))),
+                    answers.arrivals.len(),
+                    answers.delay.is_some(),
+                    answers.storage.map(|storage| Storage {
+                        batch: None,
+                        ..storage
+                    })
+                )
+            }
+            Self::Status(status) => write!(formatter, "status {:?}", status.phase),
+            Self::Body(bytes) => write!(formatter, "{} bytes", bytes.len()),
+            Self::Error(error) => write!(formatter, "{error}"),
+            Self::Failed(message) => write!(formatter, "{message}"),
+        }
+    }
 }
 
 /// Why a node gave no usable answer.

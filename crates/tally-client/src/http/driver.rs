@@ -1,4 +1,4 @@
-//! Runs an [`Operation`] on tokio.
+//! Runs an [`Operation`] on tokio. Each of its commands and events is a `tracing` event at level `DEBUG`.
 
 use std::collections::HashMap;
 
@@ -8,6 +8,7 @@ use futures_util::{FutureExt, StreamExt};
 use tally_protocol::ShardIndex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
+use tracing::debug;
 
 use super::Client;
 use crate::{Command, Operation, Request, RequestId, Response};
@@ -41,6 +42,7 @@ impl<T: Operation> Driver<T> {
     }
 
     fn start_request(&mut self, id: RequestId, request: Request) {
+        debug!("#{} to node {}: {}", id.0, request.node, request.call);
         let (client, sender) = (self.client.clone(), self.progress_sender.clone());
         let shard = self.shard;
         let (exchange, handle) = abortable(async move {
@@ -60,11 +62,10 @@ impl<T: Operation> Driver<T> {
             for command in self.operation.poll_commands(client.now(), health) {
                 match command {
                     Command::Send(id, request) => self.start_request(id, request),
-                    Command::Cancel(id) => self
-                        .abort_handles
-                        .remove(&id)
-                        .iter()
-                        .for_each(AbortHandle::abort),
+                    Command::Cancel(id) => {
+                        debug!("#{} cancelled", id.0);
+                        (self.abort_handles.remove(&id).iter()).for_each(AbortHandle::abort);
+                    }
                 }
             }
             let is_done = is_done(&mut self.operation);
@@ -82,10 +83,12 @@ impl<T: Operation> Driver<T> {
                 .take()
                 .or_else(|| self.progress_receiver.try_recv().ok())
             {
+                debug!("#{} has {size} bytes", id.0);
                 self.operation
                     .handle_progress(client.now(), health, id, size);
             }
             if let Some((id, response)) = ended {
+                debug!("#{} ended: {response}", id.0);
                 self.abort_handles.remove(&id);
                 self.operation
                     .handle_response(client.now(), health, id, response);

@@ -102,6 +102,8 @@ pub struct Scenario {
     pub added_delay: Duration,
     /// How long each node leaves a request unread.
     pub read_delay: Duration,
+    /// From `fault_at` on, each node's network thread stops for this long in every period of twice that.
+    pub stall_time: Duration,
     /// What a proxy between each client and the nodes does to a request.
     pub proxy: Option<Proxy>,
     /// The number of frames in which each submission is sent. Frames of parallel requests interleave.
@@ -116,6 +118,8 @@ pub struct Scenario {
     /// The first `faulty_count` nodes have `fault`.
     pub fault: Fault,
     pub faulty_count: u8,
+    /// So many of the next nodes leave each request unread for 300 ms more.
+    pub slowed_count: u8,
     pub fault_at: Duration,
     pub commit_delay: Duration,
     /// What each submission that was admitted before adds to `commit_delay`.
@@ -140,6 +144,7 @@ impl Scenario {
             burst_size: 0,
             added_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
+            stall_time: Duration::ZERO,
             proxy: None,
             frame_count: 1,
             delivered_count: 0,
@@ -147,6 +152,7 @@ impl Scenario {
             shared_profile: Profile::Pooled,
             fault: Fault::Killed,
             faulty_count: 0,
+            slowed_count: 0,
             fault_at: Duration::ZERO,
             commit_delay: ms(300),
             pacing_interval: Duration::ZERO,
@@ -377,6 +383,17 @@ impl Model {
             self.start_transfer(index, time);
         }
         while let Some(((now, _), (key @ (index, id), event))) = self.events.pop_first() {
+            if let Some(
+                Event::Arrival(request)
+                | Event::Preceding(request, _)
+                | Event::Check(request)
+                | Event::Heartbeat(request, _),
+            ) = &event
+                && let Some(time) = self.find_stall_end(now, request.node)
+            {
+                self.schedule(time, key, event);
+                continue;
+            }
             let (health, transfer) = (
                 &self.clients[index % self.clients.len()].0,
                 &mut self.transfers[index],
@@ -573,7 +590,23 @@ impl Model {
             fault_at,
             ..
         } = self.scenario;
-        (node.0 <= faulty_count && now >= fault_at).then_some(fault)
+        let slowed = Fault::Busy(self.scenario.read_delay + ms(300));
+        (node.0 <= faulty_count + self.scenario.slowed_count && now >= fault_at).then_some(
+            if node.0 <= faulty_count {
+                fault
+            } else {
+                slowed
+            },
+        )
+    }
+
+    /// Returns when the network thread of `node` runs again, if it is stopped at `now`.
+    fn find_stall_end(&self, now: Duration, node: NodeId) -> Option<Duration> {
+        let stall_time = self.scenario.stall_time;
+        let time = now + stall_time * u32::from(node.0) * 8 / 21;
+        let elapsed = time.as_nanos().checked_rem(2 * stall_time.as_nanos())?;
+        let time_left = stall_time.checked_sub(Duration::from_nanos(elapsed as u64))?;
+        (now >= self.scenario.fault_at && !time_left.is_zero()).then(|| now + time_left)
     }
 
     /// Returns whether the healthy nodes count `node` as live.

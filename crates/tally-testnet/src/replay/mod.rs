@@ -9,6 +9,7 @@ mod prepare;
 mod round;
 mod schedule;
 mod send;
+mod traces;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -42,6 +43,7 @@ use round::POLL_INTERVAL;
 pub use round::{Exchange, RoundOptions};
 use schedule::{PreparedRound, Scheduler};
 use send::{Sender, create_clients};
+use traces::Traces;
 
 /// The context of an error of the committee, as opposed to one of the input.
 #[derive(Debug, thiserror::Error)]
@@ -347,6 +349,7 @@ impl Replay<'_> {
             round: round.clone(),
             close_time,
             outcomes: Arc::new(Mutex::new(HashMap::with_capacity(row_count))),
+            traces: Traces::new(close_time),
             progress: self.progress.clone(),
         };
         let result = self.send_until_result(&sender, submissions).await?;
@@ -407,6 +410,7 @@ impl Replay<'_> {
             outcomes,
             result,
         };
+        (sender.traces).write(self.workload, &run, &self.options.output_directory)?;
         if self.options.records_history {
             self.write_history(&run, &sender, stop_ms).await?;
         }

@@ -42,6 +42,7 @@ pub(super) fn clear_output_directory(directory: &Path) -> Result<()> {
             ROUND,
             RESULT,
             HISTORY_FILE_NAME,
+            super::traces::FILE_NAME,
         ];
         let logs =
             (1..=NodeSet::CAPACITY).map(|number| format!("{LOG_DIRECTORY_NAME}/node-{number}.log"));

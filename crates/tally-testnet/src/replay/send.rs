@@ -10,6 +10,7 @@ use tally_protocol::{Committee, PublicKey, Submission, Timestamp, VerifiedRound}
 use tokio::task::JoinSet;
 
 use super::prepare::ScheduledSubmission;
+use super::traces::Traces;
 use crate::history::RowEvidence;
 use crate::progress::Progress;
 use crate::run::{RowAnswer, RowOutcome};
@@ -50,6 +51,7 @@ pub(super) struct Sender {
     pub(super) outcomes: Arc<Mutex<HashMap<usize, RowOutcome>>>,
     /// One entry per workload row with `--history`, and otherwise none.
     pub(super) evidence: Arc<Mutex<Vec<RowEvidence>>>,
+    pub(super) traces: Traces,
     pub(super) progress: Progress,
 }
 
@@ -143,7 +145,12 @@ impl Sender {
                     evidence.verdict = Some(item.verdict.clone());
                 }
             });
-        let reports = delivery.await;
+        let first_row_index = row_indices[0][0];
+        let reports = self.traces.record(first_row_index, delivery).await;
+        let mut items = reports.iter().flat_map(|report| &report.items);
+        if items.all(|item| item.verdict.status() == ItemStatus::Accepted) {
+            self.traces.remove(first_row_index);
+        }
         let mut evidence = lock_mutex(&self.evidence);
         for (report, indices) in reports.iter().zip(row_indices) {
             for index in indices {
