@@ -21,6 +21,7 @@ _FILE_FIELDS = {
     "node": list,
     "succession": str,
     "predecessor": list,
+    "placements": str,
 }
 _NODE_FIELDS = {
     "name": str,
@@ -30,7 +31,7 @@ _NODE_FIELDS = {
     "api_certificate": str,
     "succession_key": dict,
 }
-_OPTIONAL_FIELDS = {"api_certificate", "succession_key", "succession", "predecessor"}
+_OPTIONAL_FIELDS = {"api_certificate", "succession_key", "succession", "predecessor", "placements"}
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,6 @@ import {
   type Download,
   type HttpRequest,
   HttpResponse,
-  type Identity,
   type Network,
   type Round,
   type Transfer,
@@ -121,13 +120,9 @@ async function refreshPlacements(network: Network, refresh: HttpRequest): Promis
   updateRoutes(network, response.body);
 }
 
-/** Moves the page's connection to a machine of the shard that `identity` has in `round`. */
-export async function selectHomeShard(
-  network: Network,
-  round: Round,
-  identity: Identity,
-): Promise<void> {
-  using download = network.selectHomeShard(performance.now(), round, identity);
+/** Moves the page's connection to a machine of its shard in `round`. */
+export async function selectHomeShard(network: Network, round: Round): Promise<void> {
+  using download = network.selectHomeShard(performance.now(), round);
   if (download) await runOperation(download, network);
   updateRoutes(network, download?.body);
 }

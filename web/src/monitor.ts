@@ -10,7 +10,7 @@ import {
 } from "tally-web";
 
 import type { DocumentStore } from "./document-store";
-import { runOperation } from "./http";
+import { runOperation, selectHomeShard } from "./http";
 import {
   LoadedRound,
   RETRY_INTERVAL_MS,
@@ -340,6 +340,8 @@ export class Monitor extends Observable {
         return;
       }
       this.#rounds.set(id, round);
+      if (this.network.hasPlacements && id === this.overview.progress?.round)
+        void selectHomeShard(this.network, round.core);
       this.#recordWithdrawals();
       this.#watch.addRound(performance.now(), round.core);
       this.#watchWakeup.set();

@@ -96,6 +96,25 @@ test("after a reload, the page connects to no coordinator", async () => {
   assert.deepEqual(new Set(listCoordinatorUses(/^\/v1/)), new Set([false]));
 });
 
+test("after `committee update`, first visits start at both machines", async () => {
+  await committee.run("committee update");
+  await committee.pinPage("updated.html");
+  const coordinatorUses = new Set<boolean>();
+  for (const seed of [1, 2, 3, 4]) {
+    const urls: URL[] = [];
+    const pageUrl = new URL("updated.html", committee.pageUrl).href;
+    const visitor = await openPage(browser, pageUrl, async (visitor) => {
+      visitor.on("request", (request) => urls.push(new URL(request.url())));
+      await visitor.addInitScript(`sessionStorage.setItem("tally-node-seed", "${seed}")`);
+    });
+    const findFirstRequest = () => urls.find(({ pathname }) => pathname.startsWith("/v1/"));
+    await waitUntil("the page has sent a request", () => findFirstRequest() !== undefined);
+    await visitor.context().close();
+    coordinatorUses.add(coordinatorOrigins.includes(findFirstRequest()?.origin ?? ""));
+  }
+  assert.equal(coordinatorUses.size, 2);
+});
+
 test("a page that was sent no placements follows wrong_shard to the same firm", async (context) => {
   let isWithheld = true;
   const redirectedOrigins: string[] = [];

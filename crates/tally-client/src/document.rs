@@ -76,9 +76,10 @@ impl Document {
         }
     }
 
-    /// Names a node's copy of the firms' placements.
-    pub(crate) fn for_placements(committee: &Committee) -> Self {
+    /// Names a node's copy of the firms' placements, which is empty if it equals `known`.
+    pub(crate) fn for_placements(committee: &Committee, known: &Placements) -> Self {
         Self {
+            query: format!("&known={}", known.get_version()),
             path: Placements::API_PATH.to_owned(),
             subject: "the placements".to_owned(),
             ..Self::for_chain(committee)

@@ -1,7 +1,8 @@
 //! Chooses which machine of a firm gets a request, by the firms' placements.
 //!
 //! A carrier talks to the machines of its own shard, also for the status and the documents that every
-//! machine serves, so it keeps as few connections as in a round with one shard.
+//! machine serves, so it keeps as few connections as in a round with one shard. Until it has the round's
+//! terms, it guesses that shard from the placements in the committee file.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use crate::{Call, Document, NodeHealth, Request, Response};
 
 /// The shortest time between two downloads of the placements that failed machines cause.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+/// So many failed machines suggest that placements are outdated, if no node has confirmed them yet.
+const UNCONFIRMED_FAILURE_LIMIT: usize = 2;
 
 /// Returns the shard of the carrier with `key`, or `None` if `round` has only the coordinators' log.
 pub fn find_shard(round: &VerifiedRound, key: &PublicKey) -> Option<ShardIndex> {
@@ -66,11 +69,21 @@ pub struct Router {
 }
 
 impl Router {
-    /// Starts without placements, so that every request goes to a coordinator.
+    /// Starts with the placements of the committee file, and without a home shard.
     pub fn new(committee: &Committee) -> Self {
+        Self::with_placements(committee, Arc::new(Placements::from_hints(committee)))
+    }
+
+    /// Returns the router of a new client whose committee file has the placements of this one.
+    #[must_use]
+    pub fn create_separate(&self) -> Self {
+        Self::with_placements(&self.committee, self.placements.clone())
+    }
+
+    fn with_placements(committee: &Committee, placements: Arc<Placements>) -> Self {
         Self {
             committee: committee.clone(),
-            placements: Arc::default(),
+            placements,
             home_shard: None,
             undelegated_nodes: BTreeMap::new(),
             refreshed_at: None,
@@ -91,6 +104,16 @@ impl Router {
     /// Sets [`Self::home_shard`] to what it was before a restart.
     pub fn set_home_shard(&mut self, shard: Option<(RoundId, ShardIndex)>, health: &NodeHealth) {
         self.update_home_machines(health, |router| router.home_shard = shard);
+    }
+
+    /// Sets a missing [`Self::home_shard`] to that of `key` in a round with one shard for each machine,
+    /// as the exchange creates by default. A client without a carrier passes random bytes.
+    pub fn guess_home_shard(&mut self, key: &PublicKey, health: &NodeHealth) {
+        let machine_count = self.placements.count_machines(&self.committee);
+        if self.home_shard.is_none() && machine_count.get() > 1 {
+            let shard = ShardIndex::select(key, machine_count);
+            self.set_home_shard(Some((RoundId::default(), shard)), health);
+        }
     }
 
     /// Sets [`Self::home_shard`] to that of the carrier with `key`, or to `None` if `round` has one shard.
@@ -167,7 +190,11 @@ impl Router {
     /// requests of a transfer.
     pub fn get_route(&self, request: &Request, shard: Option<ShardIndex>) -> Route {
         // More failures than the committee tolerates suggest that the placements are outdated.
-        let are_machines_trusted = self.failed_nodes.len() < self.committee.blocking_minority();
+        let failure_limit = match self.refreshed_at {
+            Some(_) => self.committee.blocking_minority(),
+            None => UNCONFIRMED_FAILURE_LIMIT,
+        };
+        let are_machines_trusted = self.failed_nodes.len() < failure_limit;
         let (home_round, home_shard) = self.home_shard.filter(|_| are_machines_trusted).unzip();
         let home_shard = shard.or(home_shard);
         let mut path = request.get_path();
@@ -223,10 +250,8 @@ impl Router {
             self.home_shard
                 .take_if(|(round, _)| *round < document.round);
         }
-        let is_due = match self.refreshed_at {
-            None => self.home_shard.is_some() || !self.failed_nodes.is_empty(),
-            Some(time) => !self.failed_nodes.is_empty() && now >= time + REFRESH_INTERVAL,
-        };
+        let is_first = self.refreshed_at.is_none() && self.home_shard.is_some();
+        let is_due = is_first || !self.failed_nodes.is_empty() && !self.is_refreshed(now);
         (response.is_misrouted() || is_due).then(|| {
             let document = self.start_refresh(now);
             Refresh {
@@ -243,9 +268,14 @@ impl Router {
         })
     }
 
+    /// Returns whether a download of the placements has started in the last minute.
+    pub fn is_refreshed(&self, now: Duration) -> bool {
+        (self.refreshed_at).is_some_and(|time| now < time + REFRESH_INTERVAL)
+    }
+
     /// Records that a download of the placements starts, and returns their name.
     pub fn start_refresh(&mut self, now: Duration) -> Document {
         (self.refreshed_at, self.failed_nodes) = (Some(now), NodeSet::default());
-        Document::for_placements(&self.committee)
+        Document::for_placements(&self.committee, &self.placements)
     }
 }

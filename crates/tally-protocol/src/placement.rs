@@ -4,12 +4,15 @@
 //! so an old or withheld placement costs time and nothing else.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned, hash};
-use crate::{Committee, Digest, Member, NodeId, PublicKey, ShardIndex, Signature, SigningKey};
+use crate::{
+    Committee, Digest, Manifest, Member, NodeId, PublicKey, ShardIndex, Signature, SigningKey,
+};
 
 /// One process of a firm, and how peers and clients reach it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -174,6 +177,13 @@ impl Placements {
     /// The largest result of [`Self::encode`], in bytes.
     pub const MAX_SIZE: usize = crate::NodeSet::CAPACITY * (Placement::MAX_SIZE + 128);
 
+    /// Returns the valid placements in the file of `committee`.
+    pub fn from_hints(committee: &Committee) -> Self {
+        let mut placements = Self::default();
+        _ = placements.merge(committee, committee.placement_hints().unwrap_or_default());
+        placements
+    }
+
     /// Adds `signed` unless a placement of its firm with that sequence number or a higher one is known,
     /// and returns whether it was added.
     pub fn insert(
@@ -204,6 +214,25 @@ impl Placements {
     /// Returns the form in which placements are served and stored.
     pub fn encode(&self) -> Vec<u8> {
         encode_versioned(&Vec::from_iter(self.iter()))
+    }
+
+    /// Returns a digest of every firm's sequence number, with which a client says what it has.
+    pub fn get_version(&self) -> Digest {
+        let sequences = (self.iter()).map(|signed| (signed.firm, signed.placement.sequence));
+        hash("tally v5 placement sequences", &Vec::from_iter(sequences))
+    }
+
+    /// Returns the median number of machines on which a firm of `committee` runs shards.
+    pub fn count_machines(&self, committee: &Committee) -> NonZeroU8 {
+        let count_own = |member: &Member| {
+            let signed = self.get_signed(&member.public_key)?;
+            let shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
+            let indices = shards.map(|shard| signed.placement.get_machine_index(shard));
+            NonZeroU8::new(BTreeSet::from_iter(indices).len() as u8)
+        };
+        let mut counts = Vec::from_iter(committee.file().members.iter().map(count_own));
+        counts.sort_unstable();
+        counts[counts.len() / 2].unwrap_or(NonZeroU8::MIN)
     }
 
     /// Returns every placement, in the order of the firms' identities.

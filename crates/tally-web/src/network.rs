@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 
 use tally_client::{NodeHealth, Router, decode_ending, decode_round};
-use tally_protocol::{Committee, ItemId, LaneIndex, RoundEnding, RoundId};
+use tally_protocol::encoding::hash;
+use tally_protocol::{Committee, ItemId, LaneIndex, PublicKey, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -52,6 +53,8 @@ pub struct Network {
     pub(crate) committee: Committee,
     pub(crate) health: NodeHealth,
     pub(crate) router: RefCell<Router>,
+    /// Selects the page's shard: the carrier's key, or else random bytes.
+    pub(crate) home_key: Cell<PublicKey>,
     pub(crate) has_seen_other_committee: Cell<bool>,
     transfers: RefCell<Vec<Weak<ItemIds>>>,
 }
@@ -81,6 +84,7 @@ impl Network {
         Ok(Self {
             health: NodeHealth::new(&committee, seed.into()),
             router: RefCell::new(Router::new(&committee)),
+            home_key: Cell::new(PublicKey(hash("tally v5 page seed", &seed).0)),
             has_seen_other_committee: Cell::default(),
             transfers: RefCell::default(),
             committee,

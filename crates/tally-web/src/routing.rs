@@ -13,19 +13,32 @@ use crate::round::Round;
 
 #[wasm_bindgen]
 impl Network {
-    /// Makes the page talk to the machines of the shard that `identity` has in `round`. Returns the
-    /// download of the placements, unless the round has one shard.
+    /// Whether any firm is known to have further machines.
+    #[wasm_bindgen(getter, js_name = hasPlacements)]
+    pub fn has_placements(&self) -> bool {
+        self.router.borrow().placements().iter().next().is_some()
+    }
+
+    /// Makes `identity` select the page's shard from now on.
+    #[wasm_bindgen(js_name = setHomeKey)]
+    pub fn set_home_key(&self, identity: &Identity) {
+        self.home_key.set(identity.0.public_key());
+    }
+
+    /// Makes the page start at the machines that probably run its shard, unless it knows that shard.
+    #[wasm_bindgen(js_name = guessHomeShard)]
+    pub fn guess_home_shard(&self) {
+        (self.router.borrow_mut()).guess_home_shard(&self.home_key.get(), &self.health);
+    }
+
+    /// Makes the page talk to the machines of its shard in `round`. Returns the download of the
+    /// placements, unless they are recent or the round has one shard.
     #[wasm_bindgen(js_name = selectHomeShard)]
-    pub fn select_home_shard(
-        &self,
-        now_ms: f64,
-        round: &Round,
-        identity: &Identity,
-    ) -> Option<Download> {
-        let mut router = self.router.borrow_mut();
-        router.select_home_shard(&round.verified, &identity.0.public_key(), &self.health);
-        let document = (router.home_shard()).map(|_| router.start_refresh(convert_time(now_ms)))?;
-        Some(Download::from_document(document, now_ms))
+    pub fn select_home_shard(&self, now_ms: f64, round: &Round) -> Option<Download> {
+        let (mut router, now) = (self.router.borrow_mut(), convert_time(now_ms));
+        router.select_home_shard(&round.verified, &self.home_key.get(), &self.health);
+        (router.home_shard().is_some() && !router.is_refreshed(now))
+            .then(|| Download::from_document(router.start_refresh(now), now_ms))
     }
 
     /// Adds the newer placements in `bytes`, and returns whether there were any.
@@ -58,17 +71,22 @@ impl Network {
             .transpose()
     }
 
-    /// Returns the home shard and the placements, with which a reload connects to the same machine.
+    /// Returns the home key and shard and the placements, with which a reload connects to the same machine.
     #[wasm_bindgen(js_name = encodeRoutes)]
     pub fn encode_routes(&self) -> Vec<u8> {
         let router = self.router.borrow();
-        encode_versioned(&(router.home_shard(), router.placements().encode()))
+        encode_versioned(&(
+            self.home_key.get(),
+            router.home_shard(),
+            router.placements().encode(),
+        ))
     }
 
     /// Restores a result of [`Self::encode_routes`]. It verifies the placements again.
     #[wasm_bindgen(js_name = restoreRoutes)]
     pub fn restore_routes(&self, bytes: &[u8]) -> Result<(), JsError> {
-        let (shard, placements): (_, Vec<u8>) = decode_versioned(bytes)?;
+        let (key, shard, placements): (_, _, Vec<u8>) = decode_versioned(bytes)?;
+        self.home_key.set(key);
         self.add_placements(&placements);
         self.router.borrow_mut().set_home_shard(shard, &self.health);
         Ok(())

@@ -3,6 +3,7 @@
 import { Identity } from "tally-web";
 
 import type { LoadedRound, Monitor } from "../monitor";
+import { updateRoutes } from "../routes";
 import { type Action, Actions, saveFile } from "../ui/actions";
 import {
   type Child,
@@ -188,6 +189,8 @@ export class KeyCard {
 
   #setIdentity(identity: Identity): void {
     this.identity = identity;
+    this.monitor.network.setHomeKey(identity);
+    updateRoutes(this.monitor.network);
     this.#showKey();
     this.onUnlock();
   }

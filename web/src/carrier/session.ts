@@ -145,7 +145,7 @@ export class Session extends Observable {
     jobs: JobRunner,
   ): Promise<Session> {
     const { id } = round.terms;
-    void selectHomeShard(monitor.network, round.core, identity);
+    void selectHomeShard(monitor.network, round.core);
     const vault = await BookVault.open(identity, monitor.network.getRoundFingerprint(id), id);
     const session = new Session(round, identity, monitor, jobs, vault);
     await session.#loadBook();

@@ -270,6 +270,9 @@ impl Session {
             runtime: Arc::new(create_runtime()?),
             output: *output,
         };
+        if let Ok(key) = loader.directory.read_key() {
+            loader.client.guess_home_shard(&key.public_key());
+        }
         let mut watcher = loader.client.create_watcher();
         let (round, status) = match options.round {
             Some(id) => (loader.load_named_round(RoundId(id))?, None),

@@ -65,12 +65,12 @@ Exit codes: 0 valid, 1 the fingerprint is not the expected one, 2 the file is in
         #[arg(long, value_name = "FINGERPRINT")]
         expect: Option<Digest>,
     },
-    /// Add the committee's certified successors, and its predecessors, to the committee file
+    /// Add the committee's certified successors, its predecessors and the firms' machines to the committee file
     #[command(after_help = "Examples:
   tally committee update
   tally committee update --accept FINGERPRINT
 
-Other commands do this by themselves when they need to.
+Other commands add committees by themselves when they need to.
 Exit codes: 0 the file has all that the nodes can prove, 1 there are two successors, or a change
 needs --accept, 3 no node answered.")]
     Update {
@@ -145,7 +145,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             expect.map_or(Ok(()), |expected| check_fingerprint(&committee, expected))?;
             committee
         }
-        Command::Update { committee, accept } => update_file(&committee, accept, output)?,
+        Command::Update { committee, accept } => {
+            let chain = update_file(&committee, accept, output)?;
+            update::update_placements(&committee, chain, output)?
+        }
     };
     let predecessors: Vec<_> = committee.list_chain().skip(1).map(Committee::id).collect();
     let value = serde_json::json!({

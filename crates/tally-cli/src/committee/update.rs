@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use tally_client::{Client, ClientError};
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Committee, Digest, RoundId};
+use tally_protocol::{Committee, Digest, Placements, RoundId};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -87,6 +87,31 @@ pub fn update_file(
             chain.id()
         ));
     }
+    Ok(chain)
+}
+
+/// Adds the firms' latest placements to the committee file, whose content is `chain`.
+pub fn update_placements(
+    argument: &CommitteeArgument,
+    chain: Committee,
+    output: &Output,
+) -> anyhow::Result<Committee> {
+    let download = async { Ok(Client::new(chain.clone())?.download_placements().await?) };
+    // A successor's nodes may not have started yet.
+    let placements = block_on(download).ok();
+    let Some(placements) = placements.filter(|new| *new != Placements::from_hints(&chain)) else {
+        return Ok(chain);
+    };
+    let chain = chain.with_placement_hints(placements.encode());
+    write_file(&argument.path, |file| {
+        file.write_all(chain.to_toml().as_bytes())
+    })
+    .context("the firms' machines have changed, and --committee must name a writable file")?;
+    output.print_message(&format!(
+        "Updated {}: it lists the machines of {} firms.",
+        argument.path.display(),
+        placements.iter().count()
+    ));
     Ok(chain)
 }
 

@@ -1,6 +1,5 @@
 //! `tally exchange create`: builds a manifest from a lane sheet and the roster, and proposes it.
 
-use std::collections::BTreeSet;
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,8 +12,8 @@ use tally_crypto::bid::award::LaneBounds;
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    AwardRule, BidderList, Committee, Lane, Manifest, Member, Motion, Notice, Placements, Proposal,
-    ShardIndex, SignedProposal, Timestamp, derive_award_secret, get_wall_time,
+    AwardRule, BidderList, Lane, Manifest, Motion, Notice, Placements, Proposal, SignedProposal,
+    Timestamp, derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster_sheet,
@@ -113,18 +112,6 @@ fn choose_shard_count(carrier_count: usize, machine_count: usize) -> NonZeroU8 {
     };
     let count = count.min(Manifest::MAX_SHARDS.into());
     NonZeroU8::new(count as u8).unwrap_or(NonZeroU8::MIN)
-}
-
-/// Returns the median number of machines on which a firm runs shards.
-fn count_machines(committee: &Committee, placements: &Placements) -> usize {
-    let count_own = |member: &Member| {
-        let shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
-        let keys = shards.map(|shard| placements.get_machine(member, shard).public_key);
-        BTreeSet::from_iter(keys).len()
-    };
-    let mut counts = Vec::from_iter(committee.file().members.iter().map(count_own));
-    counts.sort_unstable();
-    counts[counts.len() / 2]
 }
 
 pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
@@ -363,10 +350,18 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             status = client.get_current_round().await.unwrap_or(status);
         }
         let round = status.round;
-        if arguments.shards.is_none() && manifest.shard_count.get() > 1 {
-            let machine_count =
-                count_machines(client.committee(), &client.download_placements().await?);
-            manifest.shard_count = choose_shard_count(manifest.carriers.len(), machine_count);
+        if manifest.shard_count.get() > 1 {
+            let placements = client.download_placements().await?;
+            let machine_count = placements.count_machines(client.committee()).get().into();
+            if machine_count > 1 && placements != Placements::from_hints(client.committee()) {
+                output.print_message(
+                    "Warning: --committee lacks the firms' current machines, so new carriers may \
+                     load the coordinators. Run `tally committee update`, and publish the file and \
+                     the page again.",
+                );
+            }
+            manifest.shard_count = (arguments.shards)
+                .unwrap_or_else(|| choose_shard_count(manifest.carriers.len(), machine_count));
             value["shard_count"] = json!(manifest.shard_count);
             terms = format_terms(&manifest, manifest.close_time, suspended_count);
         }

@@ -17,7 +17,7 @@ use super::driver::Driver;
 use super::{Client, ClientError, check_response};
 use crate::{
     Document, DocumentError, Download, decode_curve, decode_overview, decode_result,
-    decode_roster_entry, decode_round, decode_whole_round,
+    decode_roster_entry, decode_round, decode_whole_round, find_shard,
 };
 
 /// A node checks every key of a roster before it answers a proposal.
@@ -112,10 +112,10 @@ impl Client {
         key: &PublicKey,
     ) -> Result<Option<RosterEntry>, ClientError> {
         let decode = |bytes: &[u8]| decode_roster_entry(round, key, bytes).map(Some);
-        match self
-            .get_document(round.id(), &format!("carriers/{key}"), None, decode)
-            .await
-        {
+        // A pooled client has no home shard.
+        let shard = find_shard(round, key).filter(|_| !self.0.shard_health.is_empty());
+        let document = Document::new(self.committee(), round.id(), &format!("carriers/{key}"));
+        match (self.download_document(document.with_shard(shard), None, decode)).await {
             Err(ClientError::Absent { .. }) => Ok(None),
             result => result,
         }

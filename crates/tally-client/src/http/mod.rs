@@ -248,7 +248,7 @@ impl Client {
     pub fn create_separate(&self, layer: Arc<dyn SocketLayer>) -> Self {
         let connections = self.0.connections.create_separate(layer);
         let routing = (
-            self.lock_router().clone(),
+            self.lock_router().create_separate(),
             self.0.placements_load.clone(),
             self.0.sharded_round.clone(),
         );

@@ -8,13 +8,13 @@ use crate::{Call, Document, Request, Response};
 impl Client {
     /// Returns the valid placements that `node` serves, which are none if it does not answer.
     pub async fn get_placements(&self, node: NodeId) -> Placements {
+        let mut placements = Placements::default();
         let request = Request {
             node,
-            call: Call::Document(Document::for_placements(self.committee())),
+            call: Call::Document(Document::for_placements(self.committee(), &placements)),
             sent_at: self.now(),
         };
-        let (mut placements, download) =
-            (Placements::default(), self.execute(&request, None, |_| {}));
+        let download = self.execute(&request, None, |_| {});
         if let Ok(Response::Body(bytes)) = tokio::time::timeout(request.timeout(), download).await {
             _ = placements.merge(self.committee(), &bytes);
         }

@@ -113,6 +113,11 @@ impl Client {
         self.0.router.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// See [`Router::guess_home_shard`].
+    pub fn guess_home_shard(&self, key: &PublicKey) {
+        self.lock_router().guess_home_shard(key, &self.0.health);
+    }
+
     /// Makes this client talk to the machines that run the shard of the carrier with `key`, so that
     /// its connections are the ones that an upload needs. A pooled client has no home shard.
     pub fn select_home_shard(&self, round: &VerifiedRound, key: &PublicKey) {

@@ -248,18 +248,56 @@ async fn receipt_of_another_shard_or_of_the_coordinators_is_no_verdict() {
 }
 
 #[test]
+fn first_visit_opens_at_its_shards_machine_by_the_committee_file() {
+    let committee = create_offline_committee();
+    let placements = create_placements(&committee, &vec!["http://machine".to_owned(); 21]);
+    let mut forged = placements.encode();
+    for index in 0..forged.len() - 7 {
+        if forged[index..].starts_with(b"machine") {
+            forged[index] = b'M';
+        }
+    }
+    for (hints, expected) in [(placements.encode(), true), (forged, false)] {
+        let text = committee.clone().with_placement_hints(hints).to_toml();
+        let hinted = Committee::from_toml(&text).unwrap();
+        assert_eq!(hinted.id(), committee.id());
+        let (health, mut router) = (NodeHealth::new(&hinted, 1), Router::new(&hinted));
+        router.guess_home_shard(&get_carrier_key().public_key(), &health);
+        let terms = Call::Document(Document::new(&hinted, ROUND, "terms"));
+        for call in [Call::Status, terms] {
+            let request = Request {
+                node: NodeId(1),
+                call,
+                sent_at: Duration::ZERO,
+            };
+            let route = router.get_route(&request, None);
+            assert_eq!(route.machine.is_some(), expected, "{}", route.path);
+        }
+    }
+}
+
+#[test]
 fn client_returns_to_the_coordinators_if_its_placements_name_only_dead_machines() {
+    for (is_confirmed, failure_count) in [(false, 2), (true, 8)] {
+        check_return_to_coordinators(is_confirmed, failure_count);
+    }
+}
+
+fn check_return_to_coordinators(is_confirmed: bool, failure_count: u8) {
     let committee = create_offline_committee();
     let (health, mut router) = (NodeHealth::new(&committee, 1), Router::new(&committee));
     let placements = create_placements(&committee, &vec!["http://dead".to_owned(); 21]);
     assert!(router.add_placements(&placements.encode(), &health));
     router.set_home_shard(Some((ROUND, ShardIndex(1))), &health);
+    if is_confirmed {
+        router.start_refresh(Duration::ZERO);
+    }
     let create_request = |node| Request {
         node: NodeId(node),
         call: Call::Status,
         sent_at: Duration::ZERO,
     };
-    for request in (1..=8).map(create_request) {
+    for request in (1..=failure_count).map(create_request) {
         let (route, failure) = (
             router.get_route(&request, None),
             Response::Failed("".into()),
@@ -272,8 +310,14 @@ fn client_returns_to_the_coordinators_if_its_placements_name_only_dead_machines(
     let route = router.get_route(&request, None);
     assert_eq!(route.machine, None);
     let status = Response::Status(Box::new(create_status(&committee, request.node)));
-    let refresh = router.handle_response(Duration::ZERO, (&request, &route), &status);
-    assert!(refresh.unwrap().route.path.starts_with("/v1/placements"));
+    let refresh = router.handle_response(Duration::from_secs(60), (&request, &route), &status);
+    assert!(
+        refresh
+            .expect("it is due")
+            .route
+            .path
+            .starts_with("/v1/placements")
+    );
 }
 
 #[test]

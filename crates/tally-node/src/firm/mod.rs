@@ -24,7 +24,7 @@ use futures_util::future::join_all;
 use parking_lot::{Mutex, RwLock};
 use tally_protocol::api::EndedRound;
 use tally_protocol::{
-    Committee, Member, NodeId, Placements, PublicKey, RoundId, ShardIndex, SigningKey,
+    Committee, Digest, Member, NodeId, Placements, PublicKey, RoundId, ShardIndex, SigningKey,
 };
 use tally_replica::{ControlReport, ShardReport};
 use tokio::sync::watch;
@@ -68,8 +68,8 @@ pub(crate) struct Firm {
     pub inbox: Arc<Inbox>,
     control_report: watch::Sender<ControlReport>,
     plan: watch::Sender<Arc<Plan>>,
-    /// The encoding of the plan's placements, which all responses share.
-    encoded_placements: Mutex<Bytes>,
+    /// The version and the encoding of the plan's placements, which all responses share.
+    encoded_placements: Mutex<(Digest, Bytes)>,
     shard_reports: watch::Sender<BTreeMap<ShardIndex, ShardReport>>,
     /// The slots that run in this process.
     logs: RwLock<BTreeMap<ShardIndex, Arc<Log>>>,
@@ -88,7 +88,7 @@ impl Firm {
         process_key: PublicKey,
         placements: Placements,
     ) -> Arc<Self> {
-        let encoded_placements = Mutex::new(placements.encode().into());
+        let encoded_placements = Mutex::new((placements.get_version(), placements.encode().into()));
         let plan = Plan {
             placements: Arc::new(placements),
             ..Plan::default()
@@ -129,7 +129,7 @@ impl Firm {
         self.plan.borrow().clone()
     }
 
-    pub fn get_encoded_placements(&self) -> Bytes {
+    pub fn get_encoded_placements(&self) -> (Digest, Bytes) {
         self.encoded_placements.lock().clone()
     }
 
@@ -195,7 +195,10 @@ impl Firm {
     }
 
     fn publish_plan(&self, plan: Plan) {
-        *self.encoded_placements.lock() = plan.placements.encode().into();
+        *self.encoded_placements.lock() = (
+            plan.placements.get_version(),
+            plan.placements.encode().into(),
+        );
         self.plan.send_replace(Arc::new(plan));
         self.notify_slots();
     }

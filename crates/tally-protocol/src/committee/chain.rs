@@ -22,6 +22,9 @@ struct Table {
     /// The [`Succession`] that made this committee, in base64.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     succession: Option<String>,
+    /// [`Committee::placement_hints`], in base64.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    placements: Option<String>,
     node: Vec<Member>,
     /// The earlier committees, latest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -44,6 +47,7 @@ impl Table {
             first_round: file.first_round,
             exchange_key: file.exchange_key,
             succession: committee.succession.as_ref().map(encode_base64),
+            placements: None,
             node: file.members.clone(),
             predecessor: Vec::new(),
         }
@@ -63,7 +67,10 @@ impl Table {
             ));
         }
         let succession = self.succession.as_deref().map(decode_base64).transpose();
+        let placements = self.placements.as_deref().map(decode_base64).transpose();
         Ok(Committee {
+            placement_hints: placements
+                .map_err(|error| CommitteeError(format!("placements has an {error}")))?,
             predecessor: predecessor.map(Arc::new),
             succession: succession
                 .map_err(|error| CommitteeError(format!("succession has an {error}")))?,
@@ -157,6 +164,7 @@ impl Committee {
     /// Returns the text of the committee file.
     pub fn to_toml(&self) -> String {
         let table = Table {
+            placements: self.placement_hints.as_ref().map(encode_base64),
             predecessor: self.list_chain().skip(1).map(Table::new).collect(),
             ..Table::new(self)
         };

@@ -72,6 +72,7 @@ pub struct Committee {
     cache: Arc<SignatureCache>,
     predecessor: Option<Arc<Committee>>,
     succession: Option<Arc<Succession>>,
+    placement_hints: Option<Arc<Vec<u8>>>,
 }
 
 impl Committee {
@@ -132,6 +133,7 @@ impl Committee {
             cache: Arc::default(),
             predecessor: None,
             succession: None,
+            placement_hints: None,
         })
     }
 
@@ -153,6 +155,21 @@ impl Committee {
             cache: Arc::default(),
             predecessor: None,
             succession: None,
+            placement_hints: None,
+        }
+    }
+
+    /// The encoded [`Placements`](crate::Placements) of the file. They are unverified, and may be outdated.
+    pub fn placement_hints(&self) -> Option<&[u8]> {
+        self.placement_hints.as_deref().map(Vec::as_slice)
+    }
+
+    /// Replaces [`Self::placement_hints`].
+    #[must_use]
+    pub fn with_placement_hints(self, encoding: Vec<u8>) -> Self {
+        Self {
+            placement_hints: Some(Arc::new(encoding)),
+            ..self
         }
     }
 

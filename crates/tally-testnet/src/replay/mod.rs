@@ -324,7 +324,8 @@ impl Replay<'_> {
         self.close_time_ms.send_replace(Some(close_time_ms));
         let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
         if self.shard_count > 1 && self.options.crowd.is_separate() {
-            // Separate clients start with the placements of the first pooled one.
+            // Separate clients start with these, as after `tally committee update`.
+            _ = clients[0].download_placements().await;
             clients[0].load_placements().await;
         }
         let crowd = self.options.crowd.is_separate().then(|| {

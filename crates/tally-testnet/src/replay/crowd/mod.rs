@@ -141,6 +141,7 @@ impl Crowd {
                 round: round.clone(),
                 documents: documents.clone(),
                 carrier: None,
+                random_key: PublicKey(rand::random()),
                 lanes: Vec::from_iter(lanes.remove(&index).unwrap_or_default()),
                 read_delay_fraction: rng.random(),
                 last_send_time_ms: send_period_ms

@@ -21,6 +21,8 @@ pub(super) struct Page {
     pub round: Arc<VerifiedRound>,
     pub documents: Arc<SharedDocuments>,
     pub carrier: Option<PublicKey>,
+    /// Selects the machines of a page without a `carrier`.
+    pub random_key: PublicKey,
     /// The lanes of the carrier's bids, in ascending order.
     pub lanes: Vec<LaneIndex>,
     /// Its part of the time over which pages spread their downloads of the overview.
@@ -33,6 +35,7 @@ impl Page {
     /// Opens the round, and calls `on_result` once the result of the page's own lanes is verified.
     /// It returns after the later download of every lane's result.
     pub async fn follow_round(self, on_result: impl FnOnce()) {
+        self.client.guess_home_shard(self.get_home_key());
         let mut watcher = self.client.create_page_watcher();
         watcher.set_has_unsent_bids(self.last_send_time_ms.is_some());
         for phase in [Phase::Bidding, Phase::Claiming] {
@@ -48,6 +51,10 @@ impl Page {
                 sleep(RETRY_INTERVAL).await;
             }
         }
+    }
+
+    fn get_home_key(&self) -> &PublicKey {
+        self.carrier.as_ref().unwrap_or(&self.random_key)
     }
 
     async fn load_overview(&self) -> Result<(), ClientError> {
@@ -88,8 +95,8 @@ impl Page {
         let decode = |bytes: &[u8]| self.documents.terms.get_or_decode(bytes, verify);
         let terms = (client.get_document(round.id(), "terms", None, decode)).await?;
         watcher.add_round(&terms);
+        client.select_home_shard(&terms, self.get_home_key());
         if let Some(key) = &self.carrier {
-            client.select_home_shard(&terms, key);
             client.find_roster_entry(&terms, key).await?;
         }
         Ok(())
