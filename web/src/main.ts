@@ -18,6 +18,7 @@ import {
   createNotice,
   formatError,
   openDialog,
+  trackPressedButtons,
 } from "./ui/dom";
 
 /** Returns the bytes that the `<template>` with `id` holds in base64. */
@@ -150,6 +151,7 @@ async function startPage(): Promise<void> {
       createElement("button", { className: "link", onclick: openNotices }, "Licences"),
     ),
   );
+  trackPressedButtons();
   addEventListener("hashchange", applyRoute);
   applyRoute();
   await Promise.all([monitor.run(), succession.watchNodes(monitor)]);

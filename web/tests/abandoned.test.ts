@@ -20,7 +20,7 @@ before(async () => {
   await committee.start(4);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...LANE_ROWS].join("\n"),
-    "--close +30s --claim-period 1h",
+    "--close +45s --claim-period 1h",
   );
   const stopExtending = committee.keepRoundOpen();
   for (const id of ["carrier", "B", "C", "D", "E"]) await committee.submitPrices(id, "L1,1300");

@@ -19,7 +19,7 @@ import {
   unlockKey,
   waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, SHORT_ROUND } from "./committee";
 
 /** The carrier wins each of these draws with a probability of 1 in 5. */
 const TIED_LANES = Array.from({ length: 20 }, (_, index) => `TIE-${index}`);
@@ -33,6 +33,7 @@ const SEALED_OFFSET = 1 + 32 + 4 + 4;
 const committee = new Committee();
 let browser: Browser;
 let page: Page;
+let stopExtending: (() => Promise<void>) | undefined;
 
 function submitPrices(directory: string, firstPrices: number[]): Promise<string> {
   const rows = LANE_IDS.map((id, index) => `${id},${firstPrices[index] ?? 1500}`);
@@ -64,12 +65,14 @@ before(async () => {
   const rows = LANE_IDS.map((id) => `${id},Reno,Boise,1000,10,1`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
-    "--close +25s --claim-period 40s --award-rule cheapest-first",
+    `${SHORT_ROUND} --award-rule cheapest-first`,
   );
+  stopExtending = committee.keepRoundOpen();
   await Promise.all(RIVALS.map((id) => submitPrices(id, [])));
 });
 
 after(async () => {
+  await stopExtending?.();
   committee.stop();
   await browser.close();
 });
@@ -83,8 +86,9 @@ test("the rule and what it reveals are shown before bidding", async () => {
 });
 
 test("bids from another device are claimed only once each is confirmed", async () => {
-  await Promise.all(RIVALS.map((id) => committee.run(`carrier claim --wait --directory ${id}`)));
   await unlockKey(page);
+  await stopExtending?.();
+  await committee.claimAfterResult(RIVALS);
   const card = getCard(page, "Your awards");
   await clickButton(page, "Review 22 bids");
   assert.equal(await card.getByRole("button", { name: /^Claim/ }).count(), 0);
@@ -93,7 +97,8 @@ test("bids from another device are claimed only once each is confirmed", async (
   await clickButton(page, "Confirm and claim 21 lanes");
   await waitForText(card, "has received your claim on 21 lanes");
   await clickButton(page, "Review 1 bid");
-  assert.deepEqual(await findLayoutFaults(page, "confirmation"), []);
+  const findFaults = () => findLayoutFaults(page, "confirmation");
+  assert.deepEqual(await committee.runWhilePaused(committee.nodes.slice(2), findFaults), []);
   await clickButton(page, "Confirm and claim 1 lane");
   await waitForText(card, "has received your claim on 22 lanes");
   await waitForText(getRow(card, "WON"), "It is not an award until the exchange sends its notice.");

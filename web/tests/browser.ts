@@ -7,6 +7,8 @@ import { join } from "node:path";
 import axe from "axe-core";
 import { type Browser, type Locator, type Page, chromium } from "playwright-core";
 
+import { TIMEOUT_MS, waitUntil } from "./committee";
+
 export const PASSPHRASE = "correct freight staple";
 const DESKTOP = { width: 1280, height: 900 };
 const TABLET = { width: 740, height: 1024 };
@@ -31,7 +33,7 @@ export async function openPage(
   preparePage?: (page: Page) => Promise<void> | void,
 ): Promise<Page> {
   const context = await browser.newContext({ viewport: DESKTOP });
-  context.setDefaultTimeout(90_000);
+  context.setDefaultTimeout(TIMEOUT_MS);
   const page = await context.newPage();
   await preparePage?.(page);
   await page.goto(url);
@@ -50,8 +52,26 @@ export function getRow(parent: Locator, text: string): Locator {
   return parent.getByRole("row").filter({ hasText: text });
 }
 
+function getButton(page: Page, name: string | RegExp): Locator {
+  return page.getByRole("button", { name, exact: true });
+}
+
+/** Waits for the button's last action to end, since it ignores clicks until then. */
 export async function clickButton(page: Page, name: string | RegExp): Promise<void> {
-  await page.getByRole("button", { name, exact: true }).click();
+  await getButton(page, name).and(page.locator(":not([aria-busy])")).click();
+}
+
+/** Waits until the browser has stored a record whose name matches `pattern`. */
+export async function waitForRecord(page: Page, pattern: RegExp): Promise<void> {
+  await waitUntil(`a record matches ${String(pattern)}`, async () => {
+    const names = await page.evaluate<string[]>(`new Promise((resolve) => {
+      indexedDB.open("tally").onsuccess = ({ target: { result: database } }) => {
+        const request = database.transaction("records").objectStore("records").getAllKeys();
+        request.onsuccess = () => (database.close(), resolve(request.result));
+      };
+    })`);
+    return names.some((name) => pattern.test(name));
+  });
 }
 
 export async function waitForText(parent: Page | Locator, text: string | RegExp): Promise<void> {
@@ -93,6 +113,7 @@ export async function uploadFile(
     mimeType: "application/octet-stream",
     buffer: Buffer.from(content),
   });
+  await getButton(page, buttonName).and(page.locator("[aria-busy]")).waitFor({ state: "hidden" });
 }
 
 /** Returns the ids of the lanes that the table with `label` shows for `query`. */
@@ -111,6 +132,8 @@ export async function reviewPrice(
   price: string,
   buttonName = "Encrypt and send",
 ): Promise<void> {
+  // The card ignores input while it saves the last review.
+  await page.locator("[inert]").waitFor({ state: "detached" });
   await page.getByLabel(`Price for lane ${laneId}`).fill(price);
   await clickButton(page, "Review bids");
   await clickButton(page, buttonName);

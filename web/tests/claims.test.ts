@@ -16,13 +16,13 @@ import {
   waitForFigure,
   waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { CLAIM_PERIOD_S, Committee, waitUntil } from "./committee";
 
 /** The page's benchmark for a large carrier is this file with `LANE_COUNT=1500`. */
 const LANE_COUNT = Number(process.env.LANE_COUNT ?? 20);
 const LANE_IDS = Array.from({ length: LANE_COUNT }, (_, index) => `L${index}`);
 const LANE_TEXT = `${LANE_COUNT.toLocaleString("en-US")} lanes`;
-const CLAIM_PERIOD_S = 30 + Math.floor(LANE_COUNT / 25);
+const PERIOD_S = CLAIM_PERIOD_S + Math.floor(LANE_COUNT / 25);
 
 const committee = new Committee();
 let browser: Browser;
@@ -54,7 +54,7 @@ before(async () => {
   const rows = LANE_IDS.map((id) => `${id},Reno,Boise,1000,10,2`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
-    `--close +45s --claim-period ${CLAIM_PERIOD_S}s`,
+    `--close +45s --claim-period ${PERIOD_S}s`,
   );
   stopExtending = committee.keepRoundOpen();
   browser = await launchBrowser();
@@ -79,12 +79,15 @@ after(async () => {
 
 test("the calendar file has the earliest claim deadline of the extended round", async () => {
   const status = JSON.parse(await committee.run("round status --json")) as { close_time: number };
-  const deadline = new Date(new Date(status.close_time).getTime() + 1_000 * CLAIM_PERIOD_S);
+  const deadline = new Date(new Date(status.close_time).getTime() + 1_000 * PERIOD_S);
   await waitForText(page, "The round was extended.");
-  const { name, content } = await downloadFile(page, "Add the claim deadline to a calendar");
-  assert.equal(name, "round-1-claim.ics");
   const expected = `DTEND:${deadline.toISOString().replace(/[-:]|\.\d+/g, "")}`;
-  assert.ok(content.toString().includes(expected), `${content.toString()} lacks ${expected}`);
+  // The page may still show an earlier extension.
+  await waitUntil(`the calendar file has ${expected}`, async () => {
+    const { name, content } = await downloadFile(page, "Add the claim deadline to a calendar");
+    assert.equal(name, "round-1-claim.ics");
+    return content.toString().includes(expected);
+  });
 });
 
 test("an open, unlocked page claims by itself", async () => {
@@ -93,10 +96,10 @@ test("an open, unlocked page claims by itself", async () => {
 });
 
 test("a round whose ending is still loading is not said to be possibly cancelled", async () => {
-  await committee.run("exchange award --wait 5m");
   await waitForText(page, "The round has ended.");
   assert.doesNotMatch(await page.locator("main").innerText(), /cannot tell/);
   releaseEnding();
+  await committee.run("exchange award --wait 5m");
   await waitForText(page, `You were awarded ${LANE_TEXT}.`);
   await page.context().close();
 });

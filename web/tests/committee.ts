@@ -29,6 +29,16 @@ export const CURRENT_BUILD: Build = {
   settings: { "policy.min_period_ms": 0 },
 };
 
+/** The longest wait for a condition. It covers a close, a claim period and a busy machine. */
+export const TIMEOUT_MS = 240_000;
+/**
+ * No command can extend a claim period, so this is 20 times what a test's claims need on an idle
+ * machine. Start the commands that claim before the close, with `--wait`.
+ */
+export const CLAIM_PERIOD_S = 60;
+/** The options of a round that `keepRoundOpen` extends, and whose awards a test waits for. */
+export const SHORT_ROUND = `--close +45s --claim-period ${CLAIM_PERIOD_S}s`;
+
 /** The range of the nodes' ports, which starts at an even one. */
 const FIRST_PORT = Number(process.env.TEST_FIRST_PORT ?? 10_000);
 const PORT_COUNT = Number(process.env.TEST_PORT_COUNT ?? 6_000);
@@ -41,6 +51,11 @@ interface Node {
   apiUrl: string;
   settings: Record<string, string>;
   process?: ChildProcess;
+}
+
+interface Status {
+  is_recovering: boolean;
+  accepted_bid_count: number;
 }
 
 /** Returns a server on `port`, or `undefined` if the port is in use. */
@@ -72,7 +87,7 @@ export async function reservePorts(count: number): Promise<number[]> {
 export async function waitUntil(
   description: string,
   condition: () => Promise<boolean> | boolean,
-  timeoutMs = 90_000,
+  timeoutMs = TIMEOUT_MS,
 ): Promise<void> {
   const deadline = Date.now() + timeoutMs;
   while (!(await condition())) {
@@ -84,8 +99,12 @@ export async function waitUntil(
 /** Returns the lines of a roster with `count` carriers whose secret keys are discarded. */
 export function createRosterRows(count: number): string {
   const createRow = (_: unknown, index: number) => {
-    const key = generateKeyPairSync("ed25519").publicKey.export({ type: "spki", format: "der" });
-    return `MC-${index},${key.subarray(-32).toString("hex")}\n`;
+    // Exporting a generated `KeyObject` can deadlock Node 20 in a garbage collection.
+    const { publicKey } = generateKeyPairSync("ed25519", {
+      publicKeyEncoding: { type: "spki", format: "der" },
+      privateKeyEncoding: { type: "pkcs8", format: "der" },
+    });
+    return `MC-${index},${publicKey.subarray(-32).toString("hex")}\n`;
   };
   return Array.from({ length: count }, createRow).join("");
 }
@@ -190,6 +209,31 @@ export class Committee {
     return () => (controller.abort(), loop);
   }
 
+  /** Claims with the command as each carrier in `directories`, as soon as the round has a result. */
+  async claimAfterResult(directories: string[], ...options: string[]): Promise<void> {
+    await Promise.all(
+      directories.map((id) => this.run(`carrier claim --wait 10m --directory ${id}`, ...options)),
+    );
+  }
+
+  /** Waits until every node has the same bids. A receipt proves only that a quorum has one. */
+  async waitForEqualBidCounts(): Promise<void> {
+    await waitUntil("all nodes have the same number of bids", async () => {
+      const statuses = await Promise.all(this.nodes.map((node) => this.#getStatus(node)));
+      return new Set(statuses.map((status) => status.accepted_bid_count)).size === 1;
+    });
+  }
+
+  /** Pauses `nodes` during `run`. Time without a quorum does not count towards a claim period. */
+  async runWhilePaused<Result>(nodes: Node[], run: () => Promise<Result>): Promise<Result> {
+    for (const node of nodes) node.process?.kill("SIGSTOP");
+    try {
+      return await run();
+    } finally {
+      for (const node of nodes) node.process?.kill("SIGCONT");
+    }
+  }
+
   /** Returns the output of `tally page`. */
   pinPage(name: string): Promise<string> {
     return this.run(`page --output ${name} --template`, this.build.template);
@@ -261,13 +305,13 @@ export class Committee {
     await Promise.all(this.nodes.map((node) => this.startNode(node)));
   }
 
-  async #getStatus({ apiUrl }: Node): Promise<{ is_recovering: boolean }> {
+  async #getStatus({ apiUrl }: Node): Promise<Status> {
     const url = `${apiUrl}/v1/status`;
     const request = url.startsWith("https")
       ? https.get(url, { ca: this.readFile("api.pem") })
       : http.get(url);
     const [response] = (await once(request, "response")) as [http.IncomingMessage];
-    const status = (await json(response)) as { is_recovering: boolean };
+    const status = (await json(response)) as Status;
     if (response.statusCode !== 200) throw new Error(`${url} failed: ${JSON.stringify(status)}`);
     return status;
   }

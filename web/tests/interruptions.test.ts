@@ -18,7 +18,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, SHORT_ROUND } from "./committee";
 
 const LANE_ROWS = Array.from({ length: 128 }, (_, index) => `L${100 + index},Reno,Boise,1000,10,3`);
 const UPLOADS = /v1\/submissions|outcomes/;
@@ -51,7 +51,7 @@ async function delayRecords(page: Page): Promise<void> {
 before(async () => {
   await committee.start(4);
   const header = "lane_id,origin,destination,min_price,price_step,demand";
-  await committee.openRound([header, ...LANE_ROWS].join("\n"), "--close +45s --claim-period 45s");
+  await committee.openRound([header, ...LANE_ROWS].join("\n"), SHORT_ROUND);
   stopExtending = committee.keepRoundOpen();
   browser = await launchBrowser();
   visitor = await openPage(browser, committee.pageUrl);
@@ -112,6 +112,7 @@ test("a page that opens, and a check for new bids, find one that the first node 
   });
   await waitForBid(page, "L100", "Accepted");
   await committee.submitPrices("D", "L104,1200");
+  await committee.waitForEqualBidCounts();
   [lyingOrigin, bidCount] = ["", 2];
   await clickButton(page, "Check for new bids");
   await waitForBid(page, "L104", "Accepted");
@@ -136,11 +137,7 @@ test("a tab shows the bids that another tab has sent for it", async () => {
     await committee.submitPrices(id, `L103,${price}`);
   await stopExtending?.();
   // Without D, the public counts leave open whether L103 has two awards or three.
-  await Promise.all(
-    ["B", "C", "E", "F"].map((id) =>
-      committee.run(`carrier claim --wait 3m --lane L103 --directory ${id}`),
-    ),
-  );
+  await committee.claimAfterResult(["B", "C", "E", "F"], "--lane", "L103");
   await waitForText(firstTab, "has received your claim on 1 lane");
   await waitForText(secondTab, "has received your claim on 1 lane");
   for (const tab of [firstTab, secondTab])

@@ -5,7 +5,7 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import { getCard, getRow, importKey, launchBrowser, openPage, waitForText } from "./browser";
-import { Committee } from "./committee";
+import { Committee, SHORT_ROUND } from "./committee";
 
 /** Carrier B bids the lowest price, and never claims. */
 const PRICES = { B: 1000, carrier: 1100, C: 1200, D: 1300, E: 1400 };
@@ -13,6 +13,7 @@ const PRICES = { B: 1000, carrier: 1100, C: 1200, D: 1300, E: 1400 };
 const committee = new Committee();
 let browser: Browser;
 let visitor: Page;
+let stopExtending: (() => Promise<void>) | undefined;
 
 before(async () => {
   await committee.start(4);
@@ -20,8 +21,9 @@ before(async () => {
   const rows = ["WRONG", "SHORT"].map((id) => `${id},Reno,Boise,1000,10,2`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
-    "--close +40s --claim-period 20s",
+    SHORT_ROUND,
   );
+  stopExtending = committee.keepRoundOpen();
   await Promise.all(
     Object.entries(PRICES).map(([id, price]) =>
       committee.submitPrices(id, `WRONG,${price}\nSHORT,${price}`),
@@ -31,6 +33,7 @@ before(async () => {
 });
 
 after(async () => {
+  await stopExtending?.();
   committee.stop();
   await browser.close();
 });
@@ -41,10 +44,9 @@ test("an open page names a withdrawn lane before the close", async () => {
 });
 
 test("a winner checks the proof of a re-listed lane, and a visitor sees it", async () => {
-  await Promise.all(
-    ["carrier", "C", "D", "E"].map((id) => committee.run(`carrier claim --wait --directory ${id}`)),
-  );
-  await committee.run("exchange award --wait 2m --relist SHORT");
+  await stopExtending?.();
+  await committee.claimAfterResult(["carrier", "C", "D", "E"]);
+  await committee.run("exchange award --wait 5m --relist SHORT");
   const page = await openPage(browser, `${committee.pageUrl}#bid`);
   await importKey(page, committee.readFile("carrier/secret.key"));
   const card = getCard(page, "Your awards");

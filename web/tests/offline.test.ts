@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
-import type { Browser, Page } from "playwright-core";
+import type { Browser, Page, Request } from "playwright-core";
 
 import {
   clickButton,
@@ -18,9 +18,10 @@ import {
   reviewPrice,
   unlockKey,
   waitForBid,
+  waitForRecord,
   waitForText,
 } from "./browser";
-import { CURRENT_BUILD, Committee } from "./committee";
+import { CURRENT_BUILD, Committee, SHORT_ROUND, waitUntil } from "./committee";
 
 const LANES = `lane_id,origin,destination,min_price,price_step,demand
 WON,Reno,Boise,1000,10,2
@@ -47,7 +48,7 @@ async function reloadOffline(): Promise<void> {
 
 before(async () => {
   await committee.start(4);
-  await committee.openRound(LANES, "--close +30s --claim-period 20s --currency EUR");
+  await committee.openRound(LANES, `${SHORT_ROUND} --currency EUR`);
   stopExtending = committee.keepRoundOpen();
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);
@@ -94,10 +95,10 @@ test("offline, the carrier sees its enrolment and bids, and saves another", asyn
 
 test("offline, the page does not say that the awards were not posted", async () => {
   await stopExtending?.();
-  await waitForText(page, "has received your claim on 1 lane");
-  await Promise.all(
-    RIVALS.slice(0, 3).map((id) => committee.run(`carrier claim --directory ${id}`)),
-  );
+  await Promise.all([
+    waitForText(page, "has received your claim on 1 lane"),
+    committee.claimAfterResult(RIVALS.slice(0, 3)),
+  ]);
   await waitForText(page, "The exchange has not sent its notices yet.");
   await disconnect(page);
   await clickButton(page, "Check now");
@@ -126,6 +127,7 @@ test("once the next round is open, a link leads to the last one's awards", async
 });
 
 test("an award stays in the browser, encrypted", async () => {
+  await waitForRecord(page, /notice$/);
   await reloadOffline();
   await waitForText(getRow(getCard(page, "Your awards"), "WON"), "You haul this lane");
   const fields = await page.evaluate<string[]>(`new Promise((resolve) => {
@@ -148,6 +150,7 @@ test("offline, a cancelled round is not shown as open", async () => {
   await waitForText(page, "A bid wins nothing unless you claim it.");
   await committee.run("exchange cancel --round 2 --reason storm");
   await waitForText(page, "The exchange's reason: storm");
+  await waitForRecord(page, /\/2\/ending$/);
   await reloadOffline();
   await waitForBid(page, "WON", "Cancelled");
   assert.equal(await getCard(page, "Prices").count(), 0);
@@ -156,16 +159,31 @@ test("offline, a cancelled round is not shown as open", async () => {
 test("the terms of a round that was cancelled before its keys are requested once", async () => {
   await committee.waitForRound(3);
   await committee.stopNodes(committee.nodes.slice(3), "SIGKILL");
-  await assert.rejects(
-    committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10s"),
-    /has no keys yet/,
+  const creation = assert.rejects(
+    committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10m"),
+    { stdout: /cancelled/ },
+  );
+  await waitUntil("the nodes generate keys", async () =>
+    (await committee.run("round status --json")).includes('"key_generation"'),
   );
   await committee.run("exchange cancel --round 3 --reason", "no keys");
-  let requestCount = 0;
+  await creation;
+  await committee.waitForRound(4);
+  let [requestCount, endedCount, responseCount] = [0, 0, 0];
+  const isForTerms = (request: Request) => Number(request.url().includes("/terms"));
   const visitor = await openPage(browser, "about:blank", (page) => page.clock.install());
-  visitor.on("request", (request) => (requestCount += Number(request.url().includes("/terms"))));
+  visitor.on("request", (request) => (requestCount += isForTerms(request)));
+  visitor.on("requestfailed", (request) => (endedCount += isForTerms(request)));
+  visitor.on("requestfinished", (request) => {
+    endedCount += isForTerms(request);
+    responseCount += isForTerms(request);
+  });
   await visitor.goto(`${committee.pageUrl}#round/3`);
   await waitForText(visitor, "The exchange's reason: no keys");
-  for (let index = 0; index < 10; index++) await visitor.clock.runFor(3_000);
-  assert.ok(requestCount > 0 && requestCount <= committee.nodes.length, String(requestCount));
+  for (let index = 0; index < 10; index++) {
+    // Advancing the clock would make a pending request time out.
+    await waitUntil("the nodes answer", () => responseCount >= 2 && endedCount === requestCount);
+    await visitor.clock.runFor(3_000);
+  }
+  assert.ok(requestCount <= committee.nodes.length, String(requestCount));
 });

@@ -83,8 +83,9 @@ test("a further bid or a recovered one does not repeat an upload that is running
   await importKey(page, committee.readFile("B/secret.key"));
   // Each transfer signs its own submissions, and a repeated bid makes them larger.
   const sizes = new Set<number>();
-  let isBlocked = true;
+  let [isBlocked, uploadCount] = [true, 0];
   await page.route(/v1\/submissions/, async (route) => {
+    uploadCount++;
     sizes.add(route.request().postDataBuffer()?.length ?? 0);
     await (isBlocked ? route.abort() : route.continue());
   });
@@ -93,6 +94,7 @@ test("a further bid or a recovered one does not repeat an upload that is running
   await reviewPrice(page, "L12", "1850");
   await waitForBid(page, "L12", "Not yet known");
   await committee.submitPrices("B", "L13,1850");
+  await waitUntil("the uploads have used up their budget of attempts", () => uploadCount >= 25);
   await clickButton(page, "Check for new bids");
   await waitForBid(page, "L13", "From another device.");
   isBlocked = false;

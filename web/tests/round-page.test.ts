@@ -19,7 +19,7 @@ import {
   waitForFigure,
   waitForText,
 } from "./browser";
-import { Committee, waitUntil } from "./committee";
+import { Committee, TIMEOUT_MS, waitUntil } from "./committee";
 
 const LANES = `lane_id,origin,destination,min_price,price_step,demand
 CHI-DAL,"Chicago, IL","Dallas, TX",1000,5,2
@@ -175,6 +175,7 @@ test("the plot follows a tap and a drag", async () => {
     hasTouch: true,
     viewport: { width: 360, height: 740 },
   });
+  context.setDefaultTimeout(TIMEOUT_MS);
   const phone = await context.newPage();
   await phone.goto(committee.pageUrl);
   await clickButton(phone, /^CHI-DAL/);

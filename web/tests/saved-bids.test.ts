@@ -114,9 +114,25 @@ test("a tab does not send a price that another tab has replaced", async () => {
   await getRow(getCard(page, "Your bids"), "L7").waitFor({ state: "detached" });
 });
 
+test("a click counts although the page changes while the button is down", async () => {
+  await reviewPrice(page, "L7", "1700", "Encrypt, send later");
+  await page.getByRole("button", { name: "Discard unsent bids" }).hover();
+  await page.mouse.down();
+  // `fill` would scroll the button away from the pointer.
+  await page.getByLabel("Price for lane L7").evaluate((input: HTMLInputElement) => {
+    input.value = "1750";
+    input.dispatchEvent(new Event("input"));
+  });
+  await page.mouse.up();
+  await getRow(getCard(page, "Your bids"), "L7").waitFor({ state: "detached" });
+  await page.getByLabel("Price for lane L7").fill("");
+});
+
 test("after a duplicate, the bid that counts is shown", async () => {
-  await committee.run("carrier submit", committee.writeFile("L4.csv", "lane_id,price\nL4,1400"));
-  await reviewPrice(page, "L4", "1450", "Encrypt and send");
+  await page.getByLabel("Price for lane L4").fill("1450");
+  await clickButton(page, "Review bids");
+  await committee.submitPrices("carrier", "L4,1400");
+  await clickButton(page, "Encrypt and send");
   await waitForBid(page, "L4", "Accepted", "1,400.00", "This browser's 1,450.00 does not count");
   assert.deepEqual(await findLayoutFaults(page, "duplicate"), []);
 });

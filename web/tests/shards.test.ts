@@ -16,7 +16,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee, createRosterRows, waitUntil } from "./committee";
+import { Committee, SHORT_ROUND, createRosterRows, waitUntil } from "./committee";
 
 const LANE_COUNT = 1_500;
 
@@ -54,7 +54,7 @@ before(async () => {
   const rows = Array.from({ length: LANE_COUNT }, (_, index) => `L${index},Reno,Boise,1000,10,1`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
-    "--shards 2 --close +45s --claim-period 45s",
+    `--shards 2 ${SHORT_ROUND}`,
   );
   stopExtending = committee.keepRoundOpen();
   for (const id of ["B", "C", "D", "E"]) await committee.submitPrices(id, "L0,1300");
@@ -116,27 +116,31 @@ test("after `committee update`, first visits start at both machines", async () =
 });
 
 test("a page that was sent no placements follows wrong_shard to the same firm", async (context) => {
-  let isWithheld = true;
-  const redirectedOrigins: string[] = [];
+  const [refusingOrigins, redirectedOrigins] = [new Set<string>(), new Set<string>()];
   const laptop = await openPage(browser, `${committee.pageUrl}#bid`, async (laptop) => {
+    await laptop.route(/carriers\/\w+\/submissions/, async (route) => {
+      const response = await route.fetch();
+      if (response.status() === 503 && (await response.text()).includes("wrong_shard"))
+        refusingOrigins.add(new URL(route.request().url()).origin);
+      await route.fulfill({ response });
+    });
     await laptop.route(/v1\/placements/, (route) => {
-      if (!isWithheld) {
-        redirectedOrigins.push(new URL(route.request().url()).origin);
+      if (refusingOrigins.size > 0) {
+        redirectedOrigins.add(new URL(route.request().url()).origin);
         return route.continue();
       }
-      isWithheld = false;
       // The encoding of an empty list.
       const body = Buffer.from([1, 0, 0, 0, 0]);
       return route.fulfill({ body, headers: { "access-control-allow-origin": "*" } });
     });
   });
-  context.after(() => laptop.context().close());
-  const refusal = laptop.waitForResponse(async (response) => {
-    return response.status() === 503 && (await response.text()).includes("wrong_shard");
+  context.after(async () => {
+    await laptop.unrouteAll({ behavior: "ignoreErrors" });
+    await laptop.context().close();
   });
   await importKey(laptop, committee.readFile(`${directory}/secret.key`));
   await waitForBid(laptop, "L0", "Accepted");
-  assert.ok(redirectedOrigins.includes(new URL((await refusal).url()).origin));
+  assert.ok([...refusingOrigins].some((origin) => redirectedOrigins.has(origin)));
 });
 
 test("the page shows and claims its lane's result without the overview", async () => {

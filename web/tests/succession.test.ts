@@ -19,7 +19,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee, reservePorts, waitUntil } from "./committee";
+import { Committee, SHORT_ROUND, reservePorts, waitUntil } from "./committee";
 
 const LANES = `lane_id,origin,destination,min_price,price_step,demand
 WON,Reno,Boise,1000,10,1
@@ -89,7 +89,7 @@ before(async () => {
   for (const node of committee.nodes) node.settings.admin_listen = addresses.pop() ?? "";
   await restartNodes([0, 1, 2, 3]);
 
-  await committee.openRound(LANES, "--close +30s --claim-period 20s --currency EUR");
+  await committee.openRound(LANES, `${SHORT_ROUND} --currency EUR`);
   const stopExtending = committee.keepRoundOpen();
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);

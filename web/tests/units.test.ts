@@ -18,7 +18,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, SHORT_ROUND } from "./committee";
 
 const RIVALS = ["B", "C", "D", "E"];
 const LANE_SHEET = `lane_id,origin,destination,min_price,price_step,demand,max_units
@@ -40,7 +40,7 @@ before(async () => {
   await committee.start(4);
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);
-  await committee.openRound(LANE_SHEET, "--close +45s --claim-period 40s");
+  await committee.openRound(LANE_SHEET, SHORT_ROUND);
   stopExtending = committee.keepRoundOpen();
   const sheet = "lane_id,units,price\nBUSY,2,1200\nTYPED,4,1500\nPLAIN,1,1500";
   const path = committee.writeFile("rivals.csv", sheet);
@@ -80,7 +80,7 @@ test("the review and the saved bids show each price with its units", async () =>
 });
 
 test("the page wins the units at or below the clearing price, and can prove that", async () => {
-  await Promise.all(RIVALS.map((id) => committee.run(`carrier claim --wait --directory ${id}`)));
+  await committee.claimAfterResult(RIVALS);
   await waitForText(page, "has received your claim on 3 lanes");
   await committee.waitForRound(2);
   await committee.run("exchange award --round 1");

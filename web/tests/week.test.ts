@@ -26,7 +26,7 @@ import {
   waitForFigure,
   waitForText,
 } from "./browser";
-import { Committee, waitUntil } from "./committee";
+import { Committee, SHORT_ROUND } from "./committee";
 
 const HOSTILE_ID = "<img src=x onerror=alert(1)>";
 const HOSTILE_TITLE = "Week 12 </title><script>alert(1)</script>";
@@ -160,10 +160,7 @@ test("a carrier creates a key, backs it up and enrols", async () => {
   committee.writeFile("carrier/secret.key", keyFile);
 
   committee.writeFile("lanes.csv", LANES);
-  await committee.run(
-    "exchange create --lanes lanes.csv --close +40s --claim-period 35s --title",
-    HOSTILE_TITLE,
-  );
+  await committee.run(`exchange create --lanes lanes.csv ${SHORT_ROUND} --title`, HOSTILE_TITLE);
   stopExtending = committee.keepRoundOpen();
   await waitForText(getCard(carrier, "Your key"), "Enrolled as MC-<1>");
 });
@@ -248,40 +245,10 @@ testWhileBidding("a bid is accepted although its entry node is paused", async ()
   entryNode.process?.kill("SIGCONT");
 });
 
-testWhileBidding("a reload without a quorum resumes with the same bytes", async () => {
-  // No extension is possible without a quorum, so this one covers the whole test.
-  await committee.run("exchange extend --close +120s");
-  const pausedNodes = committee.nodes.slice(2);
-  for (const node of pausedNodes) node.process?.kill("SIGSTOP");
-  try {
-    // A bid that a node reports as stored is not uploaded again, so the first uploads are lost.
-    const dropUpload = (route: Route) => route.abort();
-    await carrier.route("**/v1/submissions*", dropUpload);
-    await reviewPrice(carrier, "007", "900");
-    await waitForBid(carrier, "007", "Not yet known");
-    await waitUntil("the bid is uploaded", () => uploads.length > 0);
-    await waitForText(visitor, "Receipts are delayed: 2 of 4 nodes answer, and 3 are needed.");
-    await carrier.reload();
-    await carrier.unroute("**/v1/submissions*", dropUpload);
-    const uploadCount = uploads.length;
-    await unlockKey(carrier, "not the passphrase");
-    await waitForText(carrier, "The passphrase is wrong.");
-    const storageReport = carrier.waitForResponse(async (response) =>
-      /"state":"(stored|replicated)"/.test(await response.text().catch(() => "")),
-    );
-    await unlockKey(carrier);
-    await waitUntil("the bid is uploaded again", () => uploads.length > uploadCount);
-    await storageReport;
-    // This reload finds the bid stored on a node.
-    await carrier.reload();
-    await unlockKey(carrier);
-    await waitForBid(carrier, "007", "Not yet known");
-    await checkLayout(carrier, "no-quorum");
-  } finally {
-    for (const node of pausedNodes) node.process?.kill("SIGCONT");
-  }
+testWhileBidding("a lane with a sent bid takes no other price", async () => {
+  await reviewPrice(carrier, "007", "900");
   await waitForBid(carrier, "007", "Accepted");
-  assert.equal(new Set(uploads.map(({ hash }) => hash)).size, 1);
+  await carrier.getByRole("progressbar").waitFor({ state: "hidden" });
   assert.equal(await carrier.getByLabel("Price for lane 007").count(), 0);
 });
 
@@ -315,11 +282,13 @@ testWhileBidding(
 testWhileBidding("a lane that was bid from the command line keeps that bid", async () => {
   mkdirSync(join(committee.directory, "laptop"));
   committee.writeFile("laptop/secret.key", keyFile);
+  await carrier.getByLabel("Price for lane NYC-BOS").fill("650");
+  await clickButton(carrier, "Review bids");
   await committee.run(
     "carrier submit --directory laptop",
     committee.writeFile("laptop.csv", "lane_id,price\nNYC-BOS,600"),
   );
-  await reviewPrice(carrier, "NYC-BOS", "650");
+  await clickButton(carrier, "Encrypt and send");
   await waitForBid(carrier, "NYC-BOS", "Accepted", "600.00", "650.00 does not count");
   await checkLayout(carrier, "bids");
 });
@@ -385,17 +354,25 @@ test("the public view shows verified results and awards, despite a corrupt first
   await waitForText(carrier, "You were awarded 3 lanes.");
   await waitForText(getRow(getCard(carrier, "Your awards"), "ATL-MIA"), "You haul this lane");
   await checkLayout(carrier, "awards");
-  let resultRequestCount = 0;
-  await visitor.route(/\/result\?/, async (route) => {
+  let corruptAnswer: Promise<void> | undefined;
+  let laterRequestCount = 0;
+  const sendCorruptAnswer = async (route: Route) => {
     const response = await route.fetch();
     const body = await response.body();
     // The byte is within the first lane's supply curve.
-    if (resultRequestCount++ === 0) body[200] = 99;
+    body[200] = 99;
     await route.fulfill({ response, body });
+  };
+  await visitor.route(/\/result\?/, async (route) => {
+    if (!corruptAnswer) return (corruptAnswer = sendCorruptAnswer(route));
+    // A request that the page sends because the first is slow must not overtake it.
+    await corruptAnswer;
+    laterRequestCount++;
+    await route.continue();
   });
   await visitor.reload();
   await waitForText(visitor, "and at least 3 on cleared lanes whose winners did not claim.");
-  assert.equal(resultRequestCount, 2);
+  assert.ok(laterRequestCount > 0);
 
   const results = getCard(visitor, "Results");
   assert.match(

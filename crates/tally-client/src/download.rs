@@ -159,7 +159,8 @@ impl Download {
                 self.asked = NodeSet::default();
                 health.choose_node(now, excluded)
             });
-        let Some(node) = choice.filter(|node| health.reserve_node(now, *node, None).is_ok()) else {
+        let Some(node) = choice.filter(|node| health.reserve_download_node(now, *node).is_ok())
+        else {
             // A wait goes on to the nodes that are in use, which need no budget.
             if let Some(node) = choice.filter(|_| self.retry_until.is_some()) {
                 self.asked.insert(node);
@@ -361,7 +362,7 @@ impl Operation for Download {
         if self.asks_every_node
             && matches!(&failure, Failure::Api(error) if error.code == ErrorCode::NotAvailable)
         {
-            health.lock().refund_attempt();
+            health.lock().refund_download_attempt();
         }
         self.record_failure(now, node, failure);
     }

@@ -205,7 +205,7 @@ export class PricesCard extends Observable {
     const errorCount = this.#countErrors();
     if (errorCount === 0) this.#actions.errors.replaceChildren();
     this.#summary.textContent = `${formatCount(this.#entries.size, "price")} entered${errorCount ? `, ${formatCount(errorCount)} with an error` : ""}`;
-    this.#reviewButton.disabled = this.#entries.size === 0 || this.session.task !== undefined;
+    this.#reviewButton.disabled = this.#entries.size === 0;
     this.notify();
   }
 

@@ -3,6 +3,8 @@
 export type Child = Node | string | false | undefined;
 export type Tone = "good" | "warning" | "error" | "neutral";
 
+const CLICK_TIMEOUT_MS = 400;
+
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   tag: Tag,
   properties: Partial<Omit<HTMLElementTagNameMap[Tag], "innerHTML" | "outerHTML">> = {},
@@ -13,8 +15,34 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
+/** The button that a pointer has pressed, and the changes that wait for its click. */
+let press: { button: Element; changes: Map<Element, Child[]> } | undefined;
+
+/** Makes `setChildren` keep a pressed button, since replacing it would lose the click. */
+export function trackPressedButtons(): void {
+  addEventListener("pointerdown", ({ target }) => {
+    const button = target instanceof Element && target.closest("button");
+    if (button) press = { button, changes: press?.changes ?? new Map<Element, Child[]>() };
+  });
+  const applyChanges = () => {
+    const changes = press?.changes ?? [];
+    press = undefined;
+    for (const [parent, children] of changes) setChildren(parent, ...children);
+  };
+  // The event has its target by now, and its handler sees the current page.
+  addEventListener("click", applyChanges, { capture: true });
+  // After a touch, the click comes in a later task. None comes if the pointer has left the button.
+  for (const type of ["pointerup", "pointercancel", "contextmenu"])
+    addEventListener(type, () => {
+      const released = press;
+      setTimeout(() => press === released && applyChanges(), CLICK_TIMEOUT_MS);
+    });
+}
+
 export function setChildren(parent: Element, ...children: Child[]): void {
-  parent.replaceChildren(...children.filter((child) => child !== false && child !== undefined));
+  if (press && parent.contains(press.button)) press.changes.set(parent, children);
+  else
+    parent.replaceChildren(...children.filter((child) => child !== false && child !== undefined));
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import type { LaneView } from "tally-web";
 
-import { type Child, createElement, createHint, createUserText } from "./dom";
+import { type Child, createElement, createHint, createUserText, setChildren } from "./dom";
 import { formatCount } from "./format";
 import { createLaneMatcher } from "./search";
 
@@ -166,7 +166,7 @@ export class LaneTable<Row> {
     this.#pageIndex = Math.min(pageIndex, lastPageIndex);
     const start = this.#pageIndex * PAGE_SIZE;
     const rows = matches.slice(start, start + PAGE_SIZE);
-    this.#body.replaceChildren(...rows.map((row) => this.#renderRow(row)));
+    setChildren(this.#body, ...rows.map((row) => this.#renderRow(row)));
     this.#range.textContent = rows.length
       ? `${formatCount(start + 1)}–${formatCount(start + rows.length)} of ${formatCount(matches.length)}`
       : "No lane matches.";

@@ -1,4 +1,4 @@
-//! The one budget for a client's attempts (`docs/clients.md`).
+//! A budget for a client's attempts (`docs/clients.md`).
 //!
 //! Every request to a node that is not in use is an attempt: a first connection, or a return to a node
 //! that has failed or declined. An upload is only repeated at another node, so the budget bounds

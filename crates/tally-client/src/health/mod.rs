@@ -89,6 +89,7 @@ impl NodeHealth {
             order,
             random,
             budget: Budget::default(),
+            download_budget: Budget::default(),
             has_timed_out: false,
             upload_delay: Duration::ZERO,
             upload_queue: UploadQueue::default(),
@@ -161,6 +162,8 @@ pub(crate) struct HealthTable {
     order: Vec<NodeId>,
     random: ChaCha8Rng,
     budget: Budget,
+    /// A download ends when an attempt is refused, and uploads that keep failing use all of `budget`.
+    download_budget: Budget,
     /// Whether the last failure was a timeout, which an overload may have caused.
     has_timed_out: bool,
     /// How long a submission occupies the uplink. Small requests can be delayed as much.
@@ -202,18 +205,22 @@ impl HealthTable {
             && record.is_in_use
             && !self.has_timed_out
         {
-            self.budget.refund_attempt();
+            match request.call {
+                Call::Document(_) => self.refund_download_attempt(),
+                _ => self.budget.refund_attempt(),
+            }
         }
         self.demote_node(request.node, now + FAILURE_DELAY);
     }
 
-    pub fn refund_attempt(&mut self) {
-        self.budget.refund_attempt();
+    pub fn refund_download_attempt(&mut self) {
+        self.download_budget.refund_attempt();
     }
 
-    /// Records that a node was of use, which restores the budget.
+    /// Records that a node was of use, which restores the budgets.
     pub fn record_success(&mut self) {
         self.budget.record_success();
+        self.download_budget.record_success();
     }
 
     /// Makes `node` the last choice, and keeps uploads from it until `retry_at`.
@@ -260,6 +267,21 @@ impl HealthTable {
         node: NodeId,
         max_interval: Option<Duration>,
     ) -> Result<(), Duration> {
+        self.charge_request(now, node, max_interval, |table| &mut table.budget)
+    }
+
+    /// Does the same for a download, from the downloads' budget.
+    pub fn reserve_download_node(&mut self, now: Duration, node: NodeId) -> Result<(), Duration> {
+        self.charge_request(now, node, None, |table| &mut table.download_budget)
+    }
+
+    fn charge_request(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        max_interval: Option<Duration>,
+        select_budget: fn(&mut Self) -> &mut Budget,
+    ) -> Result<(), Duration> {
         let is_paid = self.get_record(node).is_in_use
             && (max_interval.is_some() || self.is_connected(now, node));
         if self.profile == Profile::Carrier && !is_paid {
@@ -268,14 +290,14 @@ impl HealthTable {
                 false => SHORT_ATTEMPT_INTERVAL,
             });
             let jitter = self.draw_jitter();
-            self.budget.charge_attempt(now, max_interval, jitter)?;
+            select_budget(self).charge_attempt(now, max_interval, jitter)?;
         }
         self.get_record_mut(node).is_in_use = true;
         Ok(())
     }
 
-    /// Does the same for a submission. In a pooled client each one pays from its `own_budget`, so that
-    /// it backs off as a carrier does without delaying the others.
+    /// Does [`Self::reserve_node`] for a submission. In a pooled client each one pays from its
+    /// `own_budget`, so that it backs off as a carrier does without delaying the others.
     pub fn reserve_delivery_node(
         &mut self,
         now: Duration,

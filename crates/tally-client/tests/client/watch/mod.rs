@@ -356,6 +356,33 @@ fn repeated_download_slows_down_while_every_request_times_out() {
 }
 
 #[test]
+fn download_gets_every_copy_while_uploads_keep_failing() {
+    for seed in 0..20 {
+        let mut uploader = Harness::with_seed(seed, |committee| {
+            let submissions = vec![create_submission(committee, 0)];
+            Transfer::new(committee, submissions, ms(0), DeliveryOptions::default())
+        });
+        let refuse = |_, _: &Request| Reply::Complete(Response::Failed("refused".into()));
+        uploader.run_until(ms(15_000 + 100 * seed), refuse);
+        let document = Document::new(&uploader.committee, ROUND, "");
+        let mut reader = Harness {
+            health: uploader.health,
+            now: uploader.now,
+            ..Harness::new(|_| Download::new(document, uploader.now, None))
+        };
+        for copy_index in 0..reader.committee.weak_quorum() {
+            let serve = |_, _: &Request| Reply::Complete(Response::Body("copy".into()));
+            reader.run_until(reader.now + ms(1_000), serve);
+            assert!(
+                reader.operation.body().is_some(),
+                "seed {seed}, copy {copy_index}"
+            );
+            reader.operation.request_next_copy(reader.now);
+        }
+    }
+}
+
+#[test]
 fn polled_node_cannot_forge_a_deadline_a_cancellation_the_time_or_a_message() {
     let lies: [fn(&mut NodeStatus); 6] = [
         |status| status.close_time = Some(CLOSE_TIME + CLOSE),
