@@ -8,6 +8,6 @@ The command and the page keep their connections open.
 **Fix.** The end of the input is reported one poll later, in which the handler passes the submission on. The client still gets no answer, and can query for it.
 The library's `half_close` would also answer, but no wait would then end when its client disconnects, which an overload needs.
 
-**Limit.** A body of over 1 MiB is parsed on another thread, and can still be dropped. The API's manual says so.
+A body of over 1 MiB was at first still dropped, since it was parsed on another thread. It is now parsed in place, which hashes at most 4 MiB that the same thread has just decrypted.
 
-**Test.** `handler_gets_a_body_after_which_the_client_stops_sending`.
+**Tests.** `handler_gets_a_body_after_which_the_client_stops_sending` and `large_submission_counts_although_its_sender_closes_the_connection`.

@@ -149,6 +149,6 @@ That is no better than `9d4dd55c` was there. No result was held, nor was any of 
 
 ## What stands in the way
 
-- **Beyond the cliff the round is not held.** The nodes count as not serving only from about the deadline on, and an outage needs over 1 s before it.
+- Beyond the cliff the round was not held, since the nodes counted as not serving only from about the deadline on. [A later rule](overrun-hold.md) holds it.
 - On 2 vCPUs with five nodes paused, the others have no idle time, and a failover in the last 1.5 s can still be too slow.
 - The delivery code has no import cycle any more, but grew from 2,860 to 3,506 lines. Arrival certificates [replaced](arrival-certificates.md#what-they-replace) only the holder check.

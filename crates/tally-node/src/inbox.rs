@@ -35,6 +35,7 @@ pub(crate) struct ClientRequest {
     pub reports_lag: bool,
     /// The monotonic time at which its last byte was read.
     pub read_at: Duration,
+    pub read_delay: Duration,
     pub authentication: Option<Authentication>,
     pub responder: Responder,
 }

@@ -1,5 +1,5 @@
-//! What the close tells the ingress and the mempool: which items are admitted, and which batches are
-//! timely. It is apart from [`crate::close`], which depends on the mempool.
+//! What the close and the ingress tell each other and the mempool: which items are admitted, which batches
+//! are timely, and whether clients are served. It is apart from [`crate::close`], which depends on the mempool.
 
 use std::time::Duration;
 
@@ -9,6 +9,17 @@ use crate::BatchId;
 
 /// How long before the deadline the links start to drain.
 const PACING_LEAD: Duration = Duration::from_secs(8);
+
+/// How a node serves clients at one instant.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ServiceView {
+    /// Whether it accepts new clients promptly, and has capacity for them.
+    pub is_serving: bool,
+    /// Whether it may not have read all the uploads that were sent a while ago.
+    pub is_behind: bool,
+    /// Whether its delay has made several carriers' uploads miss the deadline.
+    pub is_overrun: bool,
+}
 
 /// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
 #[derive(Clone, Copy, Debug, Default)]

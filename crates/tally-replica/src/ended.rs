@@ -5,11 +5,11 @@ use std::collections::HashSet;
 
 use bytes::Bytes;
 use tally_protocol::{
-    Answer, Answers, Committee, ItemId, ItemKind, Refusal, RoundId, Signed, SigningKey, Submission,
+    Answers, Committee, ItemId, ItemKind, Refusal, RoundId, Signed, SigningKey, Submission,
     VerifiedRound,
 };
 
-use crate::refusal::{Cause, Refuser, get_absence_reason};
+use crate::refusal::{Cause, Refuser};
 use crate::{ArchivePlan, BatchId, BatchSource, StoredOutcomes, read_omissions};
 
 /// The items that a node received in time, among which are those that it knows were not late.
@@ -90,12 +90,7 @@ impl EndedItems<'_> {
         {
             return refuser.refuse_items(ids, Cause::Defect(submission.id(), reason));
         }
-        let get_absent = |id: &ItemId| match self.outcomes.has_every_block() {
-            true => Answer::Refused(get_absence_reason(self.received.0.contains(id))),
-            false => Answer::Unknown,
-        };
-        let items = (ids.iter().zip(self.outcomes.get_answers(self.source, ids)))
-            .map(|(id, answer)| (*id, answer.unwrap_or_else(|| get_absent(id))));
-        refuser.sign_answers(items.collect())
+        let was_received = |id: &ItemId| self.received.0.contains(id);
+        refuser.sign_answers(self.outcomes.get_answers(self.source, ids, was_received))
     }
 }

@@ -174,6 +174,8 @@ pub enum Event {
         reports_lag: bool,
         /// How long ago the host read its last byte. A deadline applies to that moment.
         age: Duration,
+        /// How much earlier that would have been if the host had always read its connection at once.
+        read_delay: Duration,
         /// For a submission, the result of [`VerifiedRound::authenticate`](tally_protocol::VerifiedRound::authenticate)
         /// with [`Replica::get_round`](crate::Replica::get_round), if the host has computed it.
         authentication: Option<Authentication>,

@@ -12,14 +12,6 @@ pub(crate) enum Cause {
     Defect(Digest, Reason),
 }
 
-/// Returns why an item is refused that the closed set lacks.
-pub(crate) fn get_absence_reason(was_received_in_time: bool) -> Reason {
-    match was_received_in_time {
-        true => Reason::NotRecordedBeforeClose,
-        false => Reason::Late,
-    }
-}
-
 /// Builds the answers about items of one round and kind.
 pub(crate) struct Refuser<F> {
     pub round: RoundId,

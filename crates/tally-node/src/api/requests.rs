@@ -32,9 +32,6 @@ use crate::network::run_sized_work;
 use crate::responder::{Acknowledgement, Responder};
 use crate::shards::Slot;
 
-/// An upload that is read later after the deadline could be announced in time to only a few peers, and those
-/// would await it for the whole drain. It leaves a third of the default `grace`.
-const MAX_RECEIVE_AGE: Duration = Duration::from_millis(1_300);
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
 const MAX_QUERY_SIZE: usize = 64 << 10;
@@ -109,9 +106,9 @@ fn parse_preceding_sizes(query: PipelineQuery) -> HttpResult<Vec<usize>> {
     })
 }
 
-async fn parse_submission(bytes: Bytes) -> HttpResult<Submission> {
-    let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
-    submission.map_err(|error| match error {
+/// It runs on the network thread, since the handler is dropped at its next wait if the client has disconnected.
+fn parse_submission(bytes: Bytes) -> HttpResult<Submission> {
+    Submission::parse(bytes).map_err(|error| match error {
         SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
         SubmissionError::Malformed(_) => HttpError::malformed(error),
     })
@@ -124,10 +121,12 @@ fn encode_answers(answers: &Answers) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
-/// Returns a monotonic time by which all that has been read from `connection` had arrived.
-fn get_arrival_time(connection: &Connection) -> Duration {
-    let age = connection.get_receive_age().min(MAX_RECEIVE_AGE);
-    get_now().monotonic.saturating_sub(age)
+/// Returns a monotonic time by which all that has been read from `connection` had arrived, and its
+/// [`ClientRequest::read_delay`].
+fn get_arrival(connection: &Connection) -> (Duration, Duration) {
+    let arrival = connection.get_arrival();
+    let read_at = get_now().monotonic.saturating_sub(arrival.age);
+    (read_at, arrival.read_delay)
 }
 
 fn is_round_ended(result: &Result<Answers, ApiError>) -> bool {
@@ -148,7 +147,7 @@ impl Slot {
         &self,
         request: Request,
         (max_wait, reports_lag): (Duration, bool),
-        read_at: Duration,
+        (read_at, read_delay): (Duration, Duration),
         (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> oneshot::Receiver<Result<Answers, ApiError>> {
         let (sender, receiver) = oneshot::channel();
@@ -162,6 +161,7 @@ impl Slot {
             max_wait,
             reports_lag,
             read_at,
+            read_delay,
             authentication: None,
             responder,
         };
@@ -176,7 +176,7 @@ impl Slot {
 impl Api {
     /// Parses a submission, and returns it with the slot of its carrier.
     async fn route_submission(self: &Arc<Self>, bytes: Bytes) -> HttpResult<(Arc<Slot>, Request)> {
-        let submission = parse_submission(bytes).await?;
+        let submission = parse_submission(bytes)?;
         let header = submission.header();
         let slot = self.find_slot(header.round, Target::Carrier(header.carrier));
         Ok((slot.await?, Request::Submit(submission)))
@@ -187,7 +187,7 @@ impl Api {
         connection: &Arc<Connection>,
         (slot, request): (Arc<Slot>, Request),
         wait: (Duration, bool),
-        read_at: Duration,
+        arrival: (Duration, Duration),
         (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> HttpResult<Response> {
         // The replica can answer all waiting requests at once, before any response is charged.
@@ -198,7 +198,7 @@ impl Api {
         if let Some(answers) = self.answer_for_ended_round(&slot, &request).await? {
             return Ok(encode_answers(&answers));
         }
-        let receiver = slot.queue_request(request, wait, read_at, (reservation, acknowledgement));
+        let receiver = slot.queue_request(request, wait, arrival, (reservation, acknowledgement));
         // If the round has ended while the request was queued, a retry gets the stored answers.
         let is_final = |result: &_| had_ended || !is_round_ended(result);
         let answers = receiver.await.ok().filter(is_final).ok_or_else(|| {
@@ -236,11 +236,11 @@ pub(super) async fn post_submission(
         let mut overhead = connection.charge_request(0)?;
         connection.wait_until_resumed().await;
         let (bytes, reservation) = reader.read_part(size).await?;
-        let read_at = get_arrival_time(&connection);
+        let arrival = get_arrival(&connection);
         let (slot, request) = api.route_submission(bytes).await?;
         overhead.grow(get_answers_size(&request))?;
         let guards = (reservation, Acknowledgement::default());
-        let receiver = slot.queue_request(request, (Duration::ZERO, false), read_at, guards);
+        let receiver = slot.queue_request(request, (Duration::ZERO, false), arrival, guards);
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
@@ -248,10 +248,10 @@ pub(super) async fn post_submission(
         }
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
-    let read_at = get_arrival_time(&connection);
+    let arrival = get_arrival(&connection);
     let request = api.route_submission(bytes).await?;
     let guards = (reservation, acknowledgement.clone());
-    let answer = api.answer_request(&connection, request, wait, read_at, guards);
+    let answer = api.answer_request(&connection, request, wait, arrival, guards);
     // The acknowledgement is for every part, so it waits for their errors.
     let check_parts = async move {
         let _acknowledgement = acknowledgement;
@@ -304,7 +304,7 @@ pub(super) async fn query_outcomes(
         &connection,
         (slot, Request::Query { round, query }),
         wait,
-        get_now().monotonic,
+        (get_now().monotonic, Duration::ZERO),
         (reservation, acknowledgement),
     )
     .await

@@ -413,6 +413,7 @@ impl Host {
                 mut max_wait,
                 reports_lag,
                 read_at,
+                read_delay,
                 authentication,
                 mut responder,
             }) => {
@@ -429,6 +430,7 @@ impl Host {
                         max_wait,
                         reports_lag,
                         age: now.monotonic.saturating_sub(read_at),
+                        read_delay,
                         authentication,
                     },
                 );

@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tally_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
+use super::arrival::{Arrival, ArrivalClock};
 use super::frames::TableEntries;
 use super::table::{ConnectionId, Table};
 use super::{HttpError, HttpResult};
@@ -34,8 +35,7 @@ pub(super) struct Activity {
     pub last_output: Instant,
     /// When a part of a request last arrived.
     pub last_read: Instant,
-    /// A time by which every byte that has been read had reached the kernel.
-    pub received_at: Instant,
+    pub arrival: ArrivalClock,
     /// The bytes read since a handler last got a head or a part of a body.
     pub unhandled_bytes: usize,
     /// Those of them that TLS has passed on to the HTTP parser.
@@ -82,7 +82,7 @@ impl Connection {
             handler_count: 0,
             last_output: now,
             last_read: now,
-            received_at: now,
+            arrival: ArrivalClock::default(),
             unhandled_bytes: 0,
             unhandled_plaintext: 0,
             keeps_read_buffer: false,
@@ -117,10 +117,9 @@ impl Connection {
         .await
     }
 
-    /// Returns how long ago, at least, the last byte that has been read arrived. A saturated node reads
-    /// an upload late, and the deadline applies to its arrival.
-    pub fn get_receive_age(&self) -> Duration {
-        self.activity.lock().received_at.elapsed()
+    /// Returns the arrival of all that has been read. A saturated node reads an upload late.
+    pub fn get_arrival(&self) -> Arrival {
+        self.activity.lock().arrival.get_arrival(Instant::now())
     }
 
     /// Returns the connection that pays for the work of this task. A spawned task has none.

@@ -1,5 +1,6 @@
 //! What the public API and the admin API share: the server, memory budgets and error responses.
 
+mod arrival;
 mod body;
 mod connection;
 mod frames;

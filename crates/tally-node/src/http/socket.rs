@@ -16,8 +16,6 @@ use super::{Connection, Reservation};
 
 /// A smaller read or write may be only a ping or its reply, and does not keep a connection open.
 const MIN_PROGRESS_SIZE: usize = 1 << 10;
-/// A smaller read may be a handshake or a query.
-const MIN_UPLOAD_READ_SIZE: usize = 3 << 10;
 /// The processor time of one read or write, apart from about 1 ns per byte.
 const SYSTEM_CALL_COST: Duration = Duration::from_micros(10);
 /// The bytes that fit in the read buffers that every connection has.
@@ -94,13 +92,9 @@ impl AsyncRead for ClientSocket {
         let byte_count = buffer.filled().len() - start;
         self.charge_transfer(byte_count);
         let age = tally_os::get_receive_age(&self.socket);
-        if byte_count >= MIN_UPLOAD_READ_SIZE {
-            self.service
-                .record_read(Instant::now(), age, self.connection.limited_address);
-        }
         {
             let (mut activity, now) = (self.connection.activity.lock(), Instant::now());
-            activity.received_at = now.checked_sub(age).unwrap_or(now);
+            (activity.arrival).record_read(now, age, || self.service.is_busy(now));
             activity.unhandled_bytes = activity.unhandled_bytes.saturating_add(byte_count);
             if byte_count >= MIN_PROGRESS_SIZE {
                 activity.last_read = now;

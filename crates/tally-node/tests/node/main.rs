@@ -12,3 +12,4 @@ mod openapi;
 mod progress;
 mod rounds;
 mod shards;
+mod uploads;

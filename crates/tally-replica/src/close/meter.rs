@@ -21,6 +21,8 @@ pub(crate) struct UptimeMeter {
     pub(super) uptime: Uptime,
     /// The time with a quorum that is waited for: the outage hold, or the claim period.
     pub period: Duration,
+    /// Whether uploads that the node has yet to read could still show an outage.
+    pub(super) is_report_deferred: bool,
     last_update: Option<Duration>,
     /// The time between the last two updates.
     interval: Duration,
@@ -35,6 +37,7 @@ impl UptimeMeter {
         Self {
             uptime,
             period,
+            is_report_deferred: false,
             last_update: None,
             interval: Duration::ZERO,
             had_quorum: false,
@@ -54,7 +57,9 @@ impl UptimeMeter {
     }
 
     pub fn get_report(&self) -> UptimeReport {
-        self.uptime.get_report()
+        let mut report = self.uptime.get_report();
+        report.had_outage.take_if(|_| self.is_report_deferred);
+        report
     }
 
     /// Whether it has been updated in this run.

@@ -39,7 +39,7 @@ use self::opening::Opening;
 use self::outage::OutageMonitor;
 use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
-use crate::close_view::CloseView;
+use crate::close_view::{CloseView, ServiceView};
 use crate::context::Context;
 use crate::log::Log;
 use crate::seam::{CloseReport, FinalDeadline, Outage, RoundState, Stage};
@@ -150,12 +150,11 @@ impl Close {
         }
     }
 
-    /// `is_serving` is whether the node reads and admits clients' submissions promptly.
     pub fn measure_availability(
         &mut self,
         context: &mut Context,
         environment: &Environment,
-        is_serving: bool,
+        mut service: ServiceView,
     ) {
         let Environment { ledger, log, .. } = environment;
         self.update_set(environment);
@@ -170,13 +169,10 @@ impl Close {
             return self.measure_opening(context, environment);
         };
         if let Some(monitor) = &mut set.monitor {
-            let is_serving = is_serving
-                && set
-                    .schedule
-                    .get_view(context, Duration::ZERO)
-                    .is_clock_confirmed;
+            service.is_serving &=
+                (set.schedule.get_view(context, Duration::ZERO)).is_clock_confirmed;
             let has_sealed = set.drain.has_sealed();
-            monitor.update_outage(context, environment, &mut set.meter, is_serving, has_sealed);
+            monitor.update_outage(context, environment, &mut set.meter, service, has_sealed);
             set.drain.was_held |= monitor.outage() == Outage::Confirmed && !ledger.is_released();
         } else {
             // Carriers of every shard see the certified deadline. A claim that is admitted after the

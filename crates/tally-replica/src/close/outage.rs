@@ -11,6 +11,7 @@ use super::Environment;
 use super::meter::UptimeMeter;
 use super::uptime::{MAX_SHORT_INTERRUPTION, OUTAGE_WINDOW, Uptime};
 use crate::clock::{find_nth_highest, get_interval, subtract_duration};
+use crate::close_view::ServiceView;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::seam::Outage;
@@ -21,6 +22,8 @@ use crate::{Directory, DowntimeReport, Message, UptimeReport};
 const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
 /// The time with a quorum for which a node waits for reports that could still rule out a hold.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that is behind with its clients reports no outage this long after the deadline at the latest.
+const MAX_REPORT_DEFERRAL: Duration = Duration::from_secs(5);
 /// The quorum uptime that a decision gets even if the hold is shorter, so that the archive records the outage.
 const MIN_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The interval between two [`DowntimeReport`]s. A node that takes one over counts its age as downtime.
@@ -33,6 +36,8 @@ pub(super) struct OutageMonitor {
     is_vote_due: bool,
     /// Whether this node has published `Hold`. It then seals only if the log decides against that.
     has_voted_to_hold: bool,
+    /// Whether its heartbeats of this run say if it had an outage.
+    has_reported: bool,
     last_available: Option<Duration>,
     /// The last result of [`find_contact_time`].
     last_contact: Option<Duration>,
@@ -45,8 +50,7 @@ impl OutageMonitor {
         self.outage
     }
 
-    /// Updates `meter` and the finding. `is_serving` is whether the node admits clients' submissions
-    /// promptly, and `has_sealed` whether it has published its seal in this run.
+    /// Updates `meter` and the finding. `has_sealed` is whether the node has published its seal in this run.
     pub fn update_outage(
         &mut self,
         context: &mut Context,
@@ -56,7 +60,7 @@ impl OutageMonitor {
             log,
         }: &Environment,
         meter: &mut UptimeMeter,
-        is_serving: bool,
+        service: ServiceView,
         has_sealed: bool,
     ) {
         let (peers, deadline) = (&log.peers, meter.uptime.deadline);
@@ -65,7 +69,24 @@ impl OutageMonitor {
         }
         meter.count_quorum_time(context, log);
         let elapsed = meter.interval();
-        self.update_availability(context, peers, &mut meter.uptime, is_serving, elapsed);
+        self.update_availability(
+            context,
+            peers,
+            &mut meter.uptime,
+            service.is_serving,
+            elapsed,
+        );
+        if !self.has_reported {
+            if service.is_overrun && !meter.uptime.has_outage() {
+                tracing::warn!("this node has read timely uploads too late, and reports an outage");
+                meter.uptime.mark_outage();
+            }
+            let had_outage = meter.uptime.get_report().had_outage;
+            meter.is_report_deferred = had_outage == Some(false)
+                && service.is_behind
+                && context.get_time() < deadline.time + MAX_REPORT_DEFERRAL;
+            self.has_reported = had_outage.is_some() && !meter.is_report_deferred;
+        }
         // A node of an earlier release closes a connection that brings an unknown message.
         if (control.round.as_ref()).is_some_and(|round| round.manifest().format >= Format::V4) {
             self.send_downtime_report(context, peers, &meter.uptime);
@@ -104,7 +125,7 @@ impl OutageMonitor {
             return;
         };
         self.last_contact = Some(contact_time);
-        // A node that stops serving clients after the deadline has turned no bid away.
+        // After the deadline, only the uploads that it has delayed count against a node.
         let is_available = match time < deadline {
             true => is_serving,
             false => subtract_duration(time, now - contact_time) >= deadline,
@@ -188,7 +209,7 @@ impl OutageMonitor {
         }
         self.has_voted_to_hold |= ledger.has_hold_of(context.node);
         let has_sealed = has_sealed || ledger.has_seal_of(context.node);
-        let finding = evaluate_reports(context, peers, &meter.uptime);
+        let finding = evaluate_reports(context, peers, meter);
         // The node then seals although the log has not decided.
         let is_overdue = meter.period.is_zero()
             || meter.uptime.quorum_uptime() >= meter.period.max(MIN_DECISION_TIMEOUT);
@@ -212,12 +233,13 @@ impl OutageMonitor {
 
 /// Returns whether the shard had an outage. The reports of any quorum decide: they include
 /// 7 without an outage, or 8 with one.
-fn evaluate_reports(context: &Context, peers: &Peers, uptime: &Uptime) -> Option<bool> {
+fn evaluate_reports(context: &Context, peers: &Peers, meter: &UptimeMeter) -> Option<bool> {
+    let uptime = &meter.uptime;
     let count_reports = |had_outage| {
         let reports = peers.iterate_reports(uptime.deadline);
         let is_matching = |report: &UptimeReport| report.had_outage == Some(had_outage);
         reports
-            .chain([uptime.get_report()])
+            .chain([meter.get_report()])
             .filter(is_matching)
             .count()
     };

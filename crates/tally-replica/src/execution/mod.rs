@@ -29,6 +29,7 @@ mod restore;
 mod scheduler;
 mod stored;
 mod totals;
+mod verdict;
 mod verify;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -58,6 +59,7 @@ use self::scheduler::{Priority, Scheduler};
 use self::stored::OutcomeRecord;
 pub use self::stored::StoredOutcomes;
 pub(crate) use self::totals::{TotalError, Totals};
+pub(crate) use self::verdict::{Omission, Verdict};
 pub(crate) use self::verify::Verdicts;
 use self::verify::{Input, Verifier};
 use crate::certified_outcomes::OutcomeTree;

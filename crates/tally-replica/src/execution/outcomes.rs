@@ -154,10 +154,12 @@ impl Outcomes {
     }
 
     /// Returns the position of the accepted item that the one at `index` is a duplicate of.
-    pub fn find_first(&self, index: u32, kind: ItemKind) -> Option<u32> {
+    pub fn find_first(&self, index: u32) -> Option<u32> {
         let outcome = &self.list[index as usize];
-        let is_duplicate = outcome.refusal == Some(Reason::Duplicate);
-        is_duplicate.then(|| self.get_accepted(kind).find(outcome))?
+        // Every claim follows every bid.
+        let find_claim = || self.claims.find(outcome).filter(|first| *first < index);
+        (outcome.refusal == Some(Reason::Duplicate))
+            .then(|| find_claim().or_else(|| self.bids.find(outcome)))?
     }
 
     pub fn refused_count(&self) -> usize {

@@ -9,11 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
-    Answer, CarrierIndex, Certificate, Digest, ItemId, ItemKind, Outcome, OutcomeRoot, Reason,
-    Receipt,
+    Answer, CarrierIndex, Certificate, Digest, ItemId, ItemKind, Outcome, OutcomeRoot, Receipt,
 };
 
 use super::outcomes::Outcomes;
+use super::verdict::Verdict;
 use crate::certified_outcomes::{CertifiedOutcomes, OutcomeTree, PathBuilder};
 use crate::{AcceptedItems, ArchivePlan, BatchSource, CacheKey, CacheWrite};
 
@@ -285,9 +285,14 @@ impl StoredOutcomes {
         })
     }
 
-    /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
-    /// [`Answer::Unknown`] if `source` lacks the certificate.
-    pub fn get_answers(&self, source: &dyn BatchSource, ids: &[ItemId]) -> Vec<Option<Answer>> {
+    /// Returns the answer for each of `ids`. One without an outcome is refused, according to whether it
+    /// `was_received` in time. It is [`Answer::Unknown`] if a block or its certificate in `source` is missing.
+    pub fn get_answers(
+        &self,
+        source: &dyn BatchSource,
+        ids: &[ItemId],
+        was_received: impl Fn(&ItemId) -> bool,
+    ) -> Vec<(ItemId, Answer)> {
         let (mut certificates, mut path_builder) = (BTreeMap::new(), PathBuilder::default());
         let copy_range = |range| self.outcomes.list.copy_range(range);
         let mut get_receipt = |outcome_index: u32| {
@@ -310,21 +315,11 @@ impl StoredOutcomes {
                 certificate,
             })
         };
-        let mut get_decided = |index: u32| {
-            let receipt = get_receipt(index)?;
-            let first = match self
-                .outcomes
-                .find_first(index, receipt.certificate.statement.kind)
-            {
-                Some(first_index) => Some(get_receipt(first_index)?),
-                None if receipt.outcome.refusal == Some(Reason::Duplicate) => return None,
-                None => None,
-            };
-            Some(Answer::Decided { receipt, first })
+        let mut get_answer = |id: &ItemId| {
+            let was_received = || self.has_every_block().then(|| was_received(id));
+            Verdict::find(&self.outcomes, id, || None, was_received)?.to_answer(&mut get_receipt)
         };
-        ids.iter()
-            .map(|id| Some(get_decided(self.outcomes.find(id)?).unwrap_or(Answer::Unknown)))
-            .collect()
+        Vec::from_iter((ids.iter()).map(|id| (*id, get_answer(id).unwrap_or(Answer::Unknown))))
     }
 
     /// Returns the batches with an accepted bid or claim of `carrier`, in log order. It requires

@@ -32,7 +32,6 @@ use self::batcher::Batcher;
 use self::delay::DelayCertifier;
 use self::queue::Admitted;
 use self::readmission::Readmission;
-use self::screening::Omission;
 pub(crate) use self::screening::Screened;
 use self::service::Service;
 pub(crate) use self::startup::{ClientRequest, StartupQueue};
@@ -40,10 +39,10 @@ use self::uncounted::UncountedItems;
 pub use self::uncounted::read_omissions;
 use crate::close_view::CloseView;
 use crate::context::Context;
-use crate::execution::Execution;
+use crate::execution::{Execution, Verdict};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
-use crate::refusal::{Cause, Refuser, get_absence_reason};
+use crate::refusal::{Cause, Refuser};
 use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{Action, Authentication, Batch, BatchId, Request, RequestId};
@@ -87,6 +86,13 @@ impl Environment<'_> {
     pub fn is_lagging(&self) -> bool {
         self.peers.is_isolated(self.context) || self.is_ready && self.is_resuming
     }
+}
+
+/// What the host knows about a submission.
+struct Upload {
+    authentication: Option<Authentication>,
+    /// The monotonic time at which a prompt host would have read it.
+    due_at: Duration,
 }
 
 struct Waiter {
@@ -163,7 +169,11 @@ impl Ingress {
         let may_answer_early = (request.reports_lag
             || !matches!(request.request, Request::Submit(_)))
             && environment.close.admission_time_left() < EARLY_ANSWER_PERIOD;
-        let (id, authentication, request) = (request.id, request.authentication, request.request);
+        let upload = Upload {
+            authentication: request.authentication,
+            due_at: request.read_at.saturating_sub(request.read_delay),
+        };
+        let (id, request) = (request.id, request.request);
         let (round, kind, ids) = request.get_subject();
         let (submission_id, batch, entry_node) = match &request {
             Request::Submit(submission) => (Some(submission.id()), None, None),
@@ -196,7 +206,7 @@ impl Ingress {
             entry_node,
             has_wait: !max_wait.is_zero(),
         };
-        let response = self.start_request(environment, request, authentication, round, &waiter);
+        let response = self.start_request(environment, request, upload, round, &waiter);
         let Some(id) = id else { return };
         let response = match response {
             Ok(None) => self.start_wait(environment, id, waiter),
@@ -216,7 +226,7 @@ impl Ingress {
         id: RequestId,
         mut waiter: Waiter,
     ) -> Result<Option<Answers>, ApiError> {
-        let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
+        let is_resolved = self.resolve_waiter(environment, &mut waiter);
         let is_fetching = waiter.batch.is_some_and(|batch| {
             (environment.mempool).expedite_batch(environment.context, batch)
                 && !(environment.mempool).is_stranded(&batch, environment.peers.live())
@@ -291,7 +301,7 @@ impl Ingress {
         &mut self,
         environment: &mut Environment,
         request: Request,
-        authentication: Option<Authentication>,
+        upload: Upload,
         round: RoundId,
         waiter: &Waiter,
     ) -> Result<Option<Answers>, ApiError> {
@@ -338,7 +348,7 @@ impl Ingress {
         }
         match request {
             Request::Submit(submission) if !environment.ledger.is_cancelled() => {
-                self.submit(environment, submission, authentication)
+                self.submit(environment, submission, upload)
             }
             _ => Ok(None),
         }
@@ -348,7 +358,7 @@ impl Ingress {
         &mut self,
         environment: &mut Environment,
         submission: Submission,
-        authentication: Option<Authentication>,
+        upload: Upload,
     ) -> Result<Option<Answers>, ApiError> {
         let Environment {
             context,
@@ -367,15 +377,16 @@ impl Ingress {
             )
         };
         let round = round.ok_or_else(|| not_open("bids"))?;
-        let carrier = match authentication.unwrap_or_else(|| round.authenticate(&submission)) {
-            Ok(carrier) => carrier,
-            Err(_) if !*is_ready => return Err(create_recovering_error()),
-            Err(reason) => {
-                let refuser = create_refuser(context, header.round, header.kind);
-                let cause = Cause::Defect(submission.id(), reason);
-                return Ok(Some(refuser.refuse_items(&header.item_ids, cause)));
-            }
-        };
+        let carrier =
+            match (upload.authentication).unwrap_or_else(|| round.authenticate(&submission)) {
+                Ok(carrier) => carrier,
+                Err(_) if !*is_ready => return Err(create_recovering_error()),
+                Err(reason) => {
+                    let refuser = create_refuser(context, header.round, header.kind);
+                    let cause = Cause::Defect(submission.id(), reason);
+                    return Ok(Some(refuser.refuse_items(&header.item_ids, cause)));
+                }
+            };
         if ledger.is_closed(header.kind)
             || header
                 .item_ids
@@ -395,6 +406,7 @@ impl Ingress {
                 carrier,
                 submission,
             },
+            upload.due_at,
         );
         if kind == ItemKind::Bid {
             let error = result.as_ref().err().map(|error| error.code);
@@ -408,6 +420,7 @@ impl Ingress {
         environment: &mut Environment,
         round: &VerifiedRound,
         admitted: Admitted,
+        due_at: Duration,
     ) -> Result<(), ApiError> {
         let Environment {
             context,
@@ -424,6 +437,9 @@ impl Ingress {
         let is_readmitted = !(close.is_admitting(kind) || is_in_flight)
             && close.is_readmitting(kind)
             && (self.readmission.find_batch(mempool, kind, &submission.id())).is_some();
+        if kind == ItemKind::Bid && !is_in_flight && !is_readmitted {
+            (self.service).record_delay(close, round.manifest().grace(), carrier, due_at);
+        }
         if !close.is_admitting(kind) && !is_readmitted {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
@@ -491,9 +507,11 @@ impl Ingress {
         if environment.execution.receipts.take_progress() | self.batcher.take_progress()
             || has_completed
         {
-            finished.extend(self.waiters.extract_if(.., |_, waiter| {
-                waiter.resolve(environment, &self.uncounted, &self.batcher)
-            }));
+            let mut waiters = std::mem::take(&mut self.waiters);
+            finished.extend(
+                waiters.extract_if(.., |_, waiter| self.resolve_waiter(environment, waiter)),
+            );
+            self.waiters = waiters;
         }
         for submission_id in self.batcher.certifier.take_certified() {
             // Without a backlog the verdict follows at once, and the answer would only cost a request.
@@ -580,57 +598,50 @@ impl Ingress {
             .push_action(Action::Respond(id, Ok(answers)));
     }
 
-    fn get_answers(&mut self, environment: &mut Environment, waiter: &Waiter) -> Answers {
-        let (is_ready, is_complete) = (
-            environment.is_ready,
-            is_complete(environment, &self.uncounted, waiter.kind),
-        );
-        let storage = self.get_storage(environment, waiter);
-        let Environment {
-            context,
-            ledger,
-            execution,
-            peers,
-            ..
-        } = environment;
-        let mut get_answer = |id: &ItemId| {
-            if !is_ready {
-                return None;
-            }
-            if ledger.is_cancelled() {
-                return Some(Answer::Refused(Reason::RoundCancelled));
-            }
-            let Some(index) = execution.outcomes.find(id) else {
-                match self.batcher.get_omission(id) {
-                    Some(Omission::Invalid(reason)) => return Some(Answer::Refused(reason)),
-                    Some(Omission::Duplicate(carrier, lane)) => {
-                        if let Some(index) = execution.outcomes.bids.find_on_lane(carrier, lane) {
-                            let first = execution.get_receipt(index)?;
-                            return Some(Answer::Duplicate { first });
-                        }
-                    }
-                    None => {}
-                }
-                let reason = get_absence_reason(
-                    self.admission.was_admitted(id) || self.uncounted.contains(id),
-                );
-                return is_complete.then_some(Answer::Refused(reason));
-            };
-            let receipt = execution.get_receipt(index)?;
-            let first = match execution
-                .outcomes
-                .find_first(index, receipt.certificate.statement.kind)
-            {
-                Some(first_index) => Some(execution.get_receipt(first_index)?),
-                None => None,
-            };
-            Some(Answer::Decided { receipt, first })
+    fn find_verdict(
+        &self,
+        environment: &Environment,
+        kind: ItemKind,
+        id: &ItemId,
+    ) -> Option<Verdict> {
+        if !environment.is_ready {
+            return None;
+        }
+        if environment.ledger.is_cancelled() {
+            return Some(Verdict::Refused(Reason::RoundCancelled));
+        }
+        let was_received = || {
+            is_complete(environment, &self.uncounted, kind)
+                .then(|| self.admission.was_admitted(id) || self.uncounted.contains(id))
         };
-        let items: Vec<_> = waiter
-            .ids
-            .iter()
+        let outcomes = &environment.execution.outcomes;
+        Verdict::find(outcomes, id, || self.batcher.get_omission(id), was_received)
+    }
+
+    /// Returns whether every item of `waiter` has a final answer.
+    fn resolve_waiter(&self, environment: &mut Environment, waiter: &mut Waiter) -> bool {
+        let mut is_resolved = |id: &&ItemId| {
+            let verdict = self.find_verdict(environment, waiter.kind, id);
+            let receipts = &mut environment.execution.receipts;
+            verdict.is_some_and(|verdict| {
+                (verdict.list_indices()).all(|index| receipts.get_certificate(index).is_some())
+            })
+        };
+        let ids = &waiter.ids[waiter.resolved_count..];
+        waiter.resolved_count += ids.iter().take_while(&mut is_resolved).count();
+        environment.is_ready && waiter.resolved_count == waiter.ids.len()
+    }
+
+    fn get_answers(&mut self, environment: &mut Environment, waiter: &Waiter) -> Answers {
+        let storage = self.get_storage(environment, waiter);
+        let mut get_answer = |id: &ItemId| {
+            let verdict = self.find_verdict(environment, waiter.kind, id)?;
+            verdict.to_answer(|index| environment.execution.get_receipt(index))
+        };
+        let items: Vec<_> = (waiter.ids.iter())
             .map(|id| (*id, get_answer(id).unwrap_or(Answer::Unknown)))
             .collect();
+        let Environment { context, peers, .. } = environment;
         let storage =
             storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown));
         let submission_id = (waiter.submission_id).filter(|_| storage.is_some() && waiter.has_wait);
@@ -643,46 +654,6 @@ impl Ingress {
                 .and_then(|_| self.delay_certifier.get_certificate(context)),
             ..create_refuser(context, context.round, waiter.kind).sign_answers(items)
         }
-    }
-}
-
-impl Waiter {
-    /// Returns whether every item has a final answer.
-    fn resolve(
-        &mut self,
-        environment: &mut Environment,
-        uncounted: &UncountedItems,
-        batcher: &Batcher,
-    ) -> bool {
-        if !environment.is_ready {
-            return false;
-        }
-        let is_complete = is_complete(environment, uncounted, self.kind);
-        let Environment {
-            ledger, execution, ..
-        } = environment;
-        let mut is_resolved = |id: &ItemId| {
-            let Some(index) = execution.outcomes.find(id) else {
-                return match batcher.get_omission(id) {
-                    Some(Omission::Invalid(_)) => true,
-                    Some(Omission::Duplicate(carrier, lane)) => {
-                        let first = execution.outcomes.bids.find_on_lane(carrier, lane);
-                        first.map_or(is_complete, |index| {
-                            execution.receipts.get_certificate(index).is_some()
-                        })
-                    }
-                    None => is_complete,
-                };
-            };
-            let mut indices =
-                std::iter::once(index).chain(execution.outcomes.find_first(index, self.kind));
-            indices.all(|index| execution.receipts.get_certificate(index).is_some())
-        };
-        self.resolved_count += self.ids[self.resolved_count..]
-            .iter()
-            .take_while(|id| is_resolved(id))
-            .count();
-        self.resolved_count == self.ids.len() || ledger.is_cancelled()
     }
 }
 

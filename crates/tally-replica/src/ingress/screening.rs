@@ -1,10 +1,11 @@
 //! The job that checks an entry node's submissions, and builds a batch of the bids that can count.
 
 use rand_core::CryptoRng;
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, Reason, ValidBid, VerifiedRound};
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, ValidBid, VerifiedRound};
 
 use super::queue::Admitted;
 use crate::Batch;
+use crate::execution::Omission;
 
 /// What the log says about a bid, or is going to.
 #[derive(Clone, Copy)]
@@ -15,14 +16,6 @@ pub(super) enum LogStatus {
     Decided,
     /// Another bid of its carrier on its lane is accepted, or has been published before it.
     Duplicate,
-}
-
-/// Why this node, which has checked a bid's bytes, knows that the bid never counts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Omission {
-    Invalid(Reason),
-    /// It is valid, and a [`LogStatus::Duplicate`] of this carrier on this lane.
-    Duplicate(CarrierIndex, LaneIndex),
 }
 
 /// The output of [`screen_group`].

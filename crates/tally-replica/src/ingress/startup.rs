@@ -26,6 +26,7 @@ pub(crate) struct ClientRequest {
     pub max_wait: Duration,
     pub reports_lag: bool,
     pub read_at: Duration,
+    pub read_delay: Duration,
     pub authentication: Option<Authentication>,
     /// The items that its wait has added to the [`UncountedItems`].
     pub noted_ids: Vec<ItemId>,
@@ -146,6 +147,7 @@ impl StartupQueue {
                 max_wait: Duration::ZERO,
                 reports_lag: false,
                 read_at,
+                read_delay: Duration::ZERO,
                 authentication: None,
                 noted_ids: Vec::new(),
             });

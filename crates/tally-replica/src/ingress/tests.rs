@@ -1,6 +1,7 @@
 //! What an entry node publishes, and when.
 
 mod arrivals;
+mod overrun;
 
 use rand_core::SeedableRng;
 use tally_crypto::bid::{encrypt_bid, forge_bid};
@@ -164,6 +165,10 @@ impl EntryNode {
 
     /// Sends a `request` whose last byte was read `age_ms` ago.
     fn send_request(&mut self, request: Request, age_ms: u64) {
+        self.send_delayed_request(request, age_ms, 0);
+    }
+
+    fn send_delayed_request(&mut self, request: Request, age_ms: u64, read_delay_ms: u64) {
         self.request_count += 1;
         let event = Event::Request {
             id: RequestId(self.request_count),
@@ -171,6 +176,7 @@ impl EntryNode {
             max_wait: Duration::from_secs(5),
             reports_lag: false,
             age: Duration::from_millis(age_ms),
+            read_delay: Duration::from_millis(read_delay_ms),
             authentication: None,
         };
         self.node.replica.handle_event(self.node.now, event);
@@ -718,9 +724,10 @@ fn carriers_that_find_no_capacity_or_come_too_late_are_counted_once() {
     let mut entry = EntryNode::start();
     let get_state = |entry: &EntryNode| {
         let service = &entry.node.replica.shard.ingress().service;
+        let close = (entry.node.replica.shard.close()).get_view(&entry.node.replica.context);
         (
             service.turned_away_count(),
-            service.is_serving(entry.node.now.monotonic),
+            service.get_view(&close).is_serving,
         )
     };
     entry.node.replica.context.config.limits.max_unsynced_bytes = 0;

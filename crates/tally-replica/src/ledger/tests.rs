@@ -279,6 +279,7 @@ fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() 
         max_wait: Duration::ZERO,
         reports_lag: false,
         age: Duration::ZERO,
+        read_delay: Duration::ZERO,
         authentication: None,
     };
     node.replica.handle_event(node.now, event);

@@ -288,8 +288,10 @@ impl Shard {
             control: &self.control,
             log,
         };
-        let is_serving = self.ingress.service.is_serving(context.now.monotonic);
-        (self.close).measure_availability(context, environment, is_serving);
+        let view = self.close.get_view(context);
+        self.ingress.service.follow_close(&view);
+        let service = self.ingress.service.get_view(&view);
+        (self.close).measure_availability(context, environment, service);
     }
 
     /// Votes on an outage, drains the open set, and seals it if its deadline is `final_deadline`.

@@ -25,6 +25,7 @@ impl Shard {
                 max_wait,
                 reports_lag,
                 age,
+                read_delay,
                 authentication,
             } => {
                 let request = ClientRequest {
@@ -33,6 +34,7 @@ impl Shard {
                     max_wait,
                     reports_lag,
                     read_at: context.now.monotonic.saturating_sub(age),
+                    read_delay,
                     authentication,
                     noted_ids: Vec::new(),
                 };

@@ -240,6 +240,7 @@ impl Simulation<'_> {
             max_wait,
             reports_lag: is_acknowledged,
             age: Duration::ZERO,
+            read_delay: Duration::ZERO,
             authentication: None,
         };
         self.queue_event(host, event);

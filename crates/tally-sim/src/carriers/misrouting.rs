@@ -37,6 +37,7 @@ impl Simulation<'_> {
             max_wait: Duration::from_secs(1),
             reports_lag: false,
             age: Duration::ZERO,
+            read_delay: Duration::ZERO,
             authentication: None,
         };
         self.queue_event(host, event);

@@ -1,0 +1,20 @@
+# The refusals of timely bids that remain
+
+Each entry under "A timely bid can be refused" in [the known issues](../docs/known-issues.md) is here, with the reason why no rule removes it.
+
+## At the nodes
+
+All of these follow from one limit. A node cannot tell a bid that was sent in time and delayed from one that was sent late, except by the word of seven nodes that saw it in time.
+And it cannot tell an honest peer that is slow from a malicious one, which must not keep the round open.
+
+| Case | Why it stays | What bounds it |
+|---|---|---|
+| An overload | Every machine has a burst that it cannot read. Bytes that no node has had by the deadline cannot be told from a late bid. | [A hold](overrun-hold.md), once 15 nodes have lost uploads. Fewer must not hold a round, or six malicious nodes and a few slow ones could. Shards raise the limit. |
+| A flooded link, or uploads that queue on it for longer than `grace` | [The queue is in a router](bug-malicious-node-floods-links.md), before any rule of the node applies. Waiting longer for it admits late bids for as long. | The manifest's `grace`, and fair queueing on the link |
+| A backlog at fewer than seven nodes that needs over 60 s | [Six malicious nodes can deliver as slowly](bug-drain-ends-while-bids-arrive.md), for days. Any limit cuts off some honest backlog. | Peers relay the backlog, and its clients can upload elsewhere with their arrival certificates. |
+| Links that pass heartbeats but no batches, at fewer than 8 holders | [The same](bug-links-pass-only-small-messages.md): those may be outside the quorum for good, and any 14 nodes must finish the round. | Arrival certificates need only small messages, so those clients upload elsewhere. |
+| A million valid bids at every node | Without a quota, one malicious node fills every disk. A quota that only spared honest nodes would have to know them. | It takes 21 times the traffic of a round with that many bids, from carriers on the roster. Each shard has its own quota, and `max_origin_bytes` raises it. |
+| A node that has heard fewer than 6 peers since its start, beyond 64 MiB | [It cannot know the time](bug-declined-bid-needs-another-upload.md), and can be cut off for days, so what it keeps needs some limit. | It answers "retry", so the client knows that the bid is not taken. |
+| A cut-off node whose fast clock is corrected | [Two runs look the same to it](bug-corrected-clock-keeps-its-lead.md), and the bid is timely in only one. | All but six clocks of a quorum must have shared the lead. |
+
+These are arguments, not measurements. A submission of over 1 MiB whose sender disconnects was on this list, and [is fixed](bug-half-close-drops-a-submission.md).
