@@ -11,7 +11,7 @@ A first attempt counted a node as down while it read most uploads 0.6 s late. It
 
 | Option | Outcome |
 |---|---|
-| Count a stall that spans the deadline as an outage, from its true start | Not built. In two runs the API stalled for 3 to 7.5 s and no timely bid was lost, so it would hold sound rounds. |
+| Count a stall that spans the deadline as an outage, from its true start | Not built. In two runs with lagging generators the API stalled for 3 to 7.5 s, and no bid that left in time was lost. |
 | Count the carriers that were declined after the deadline | Not built. A run without a loss had 40 to 49 at each node, which were late by their own choice. |
 | Let clients report a loss | Not built. Anybody could claim one, and the reports would reach the nodes that are overloaded. |
 | **Count the uploads that the node's own delay has made late** | Built |
