@@ -11,9 +11,8 @@ from tally_verifier.errors import InvalidProofError, InvalidValueError, Malforme
 from vectors import format_points, format_scalars, load_vectors, parse_point, parse_scalar
 
 VECTORS = load_vectors("threshold")
-GENERATION, DECRYPTION, REPAIR = (
-    VECTORS[name] for name in ("key_generation", "decryption", "repair")
-)
+GENERATION, REPAIR = VECTORS["key_generation"], VECTORS["repair"]
+DECRYPTION_NAMES = ["decryption", "decryption_v5"]
 PARAMETERS = dkg.Parameters(
     bytes.fromhex(GENERATION["context"]),
     GENERATION["threshold"],
@@ -26,18 +25,23 @@ DEALINGS = {
 }
 KEY_SET = dkg.KeySet(PARAMETERS, [DEALINGS[node] for node in GENERATION["qualified_dealers"]])
 LAYOUT = Layout(step_count=PARAMETERS.element_count, steps_per_element=1, carrier_count=6)
-TOTALS = [
-    decryption.Total(
-        total["bid_count"], Ciphertext.decode_prefix(LAYOUT, bytes.fromhex(total["ciphertext"]))
-    )
-    for total in DECRYPTION["totals"]
-]
 
 
-def verify_share_set(case):
-    context = bytes.fromhex(DECRYPTION["chunk_context"])
+def read_totals(name):
+    return [
+        decryption.Total(
+            total["bid_count"],
+            Ciphertext.decode_prefix(LAYOUT, bytes.fromhex(total["ciphertext"])),
+            are_elements_bound=name == "decryption",
+        )
+        for total in VECTORS[name]["totals"]
+    ]
+
+
+def verify_share_set(name, case):
+    context = bytes.fromhex(VECTORS[name]["chunk_context"])
     return decryption.verify_share_set(
-        KEY_SET, context, TOTALS, case["node"], bytes.fromhex(case["bytes"])
+        KEY_SET, context, read_totals(name), case["node"], bytes.fromhex(case["bytes"])
     )
 
 
@@ -101,20 +105,25 @@ def test_key_set():
         assert keys == [share * GENERATOR for share in read_key_share(node["node"])]
 
 
-def test_decryption():
-    share_sets = [verify_share_set(case) for case in DECRYPTION["share_sets"]]
+@pytest.mark.parametrize("name", DECRYPTION_NAMES)
+def test_decryption(name):
+    vector = VECTORS[name]
+    share_sets = [verify_share_set(name, case) for case in vector["share_sets"]]
     weights = decryption.compute_lagrange_coefficients([each.node for each in share_sets])
-    assert format_scalars(weights) == DECRYPTION["lagrange_coefficients"]
-    expected = [[value * GENERATOR for value in lane] for lane in DECRYPTION["plaintexts"]]
-    assert decryption.decrypt_totals(TOTALS, share_sets) == expected
-    assert decryption.derive_seed_base(PARAMETERS.context) == parse_point(DECRYPTION["seed_base"])
-    assert decryption.derive_seed(PARAMETERS.context, share_sets).hex() == DECRYPTION["seed"]
+    assert format_scalars(weights) == vector["lagrange_coefficients"]
+    expected = [[value * GENERATOR for value in lane] for lane in vector["plaintexts"]]
+    assert decryption.decrypt_totals(read_totals(name), share_sets) == expected
+    assert decryption.derive_seed_base(PARAMETERS.context) == parse_point(vector["seed_base"])
+    assert decryption.derive_seed(PARAMETERS.context, share_sets).hex() == vector["seed"]
 
 
-@pytest.mark.parametrize("case", DECRYPTION["invalid_share_sets"], ids=lambda case: case["reason"])
-def test_invalid_share_set(case):
+@pytest.mark.parametrize(
+    ("name", "case"),
+    [(name, case) for name in DECRYPTION_NAMES for case in VECTORS[name]["invalid_share_sets"]],
+)
+def test_invalid_share_set(name, case):
     with pytest.raises(InvalidProofError):
-        verify_share_set(case)
+        verify_share_set(name, case)
 
 
 def test_repair():

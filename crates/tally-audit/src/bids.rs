@@ -4,6 +4,7 @@ use std::io::Read;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rayon::ThreadPool;
+use tally_crypto::PointBatch;
 use tally_crypto::bid::{LaneTotal, verify_bids};
 use tally_crypto::threshold::EncodedTotal;
 use tally_protocol::archive::ArchivedSubmission;
@@ -38,18 +39,21 @@ pub(crate) struct SummedSet {
 }
 
 impl SummedSet {
-    /// Returns the total of a lane in [`ClosedSet::chunks`].
-    pub(crate) fn encode_total(&self, round: &VerifiedRound, lane: LaneIndex) -> EncodedTotal {
-        let ciphertext = self
-            .totals
-            .lock_lane(lane)
-            .as_ref()
-            .map(LaneTotal::to_bytes);
-        let carrier_count = self.closed_set.lanes[lane.0 as usize].bid_count;
-        EncodedTotal {
-            ciphertext: ciphertext.unwrap_or_default(),
-            bid_count: round.manifest().count_units(lane, carrier_count),
+    /// Returns the totals of the chunk at `index`, and their elements.
+    pub(crate) fn get_totals(
+        &self,
+        round: &VerifiedRound,
+        index: usize,
+    ) -> (Vec<EncodedTotal>, PointBatch) {
+        let backend = round.encryption_key().get_backend();
+        let (mut totals, mut elements) = (Vec::new(), backend.create_identities(0));
+        for &lane in &self.closed_set.chunks[index] {
+            let mut total = self.totals.lock_lane(lane);
+            let total = total.get_or_insert_with(|| LaneTotal::new(round.layout()));
+            totals.push(self.closed_set.encode_total(round.manifest(), lane, total));
+            elements.append(&total.get_elements());
         }
+        (totals, elements)
     }
 }
 

@@ -244,22 +244,21 @@ fn decrypt_chunk(
             share_sets.push((record.signer.0, &shares[..]));
         }
     }
-    let totals: Vec<_> = lanes
-        .iter()
-        .map(|lane| set.encode_total(round, *lane))
-        .collect();
+    let (totals, elements) = set.get_totals(round, chunk as usize);
     let context = set.closed_set.get_share_context(chunk);
-    decrypt_totals(keys, decoder, &context, &totals, &share_sets).map_err(|error| match error {
-        ThresholdError::InvalidShares { nodes } if nodes.len() == 1 => {
-            report_node(NodeId(nodes[0]), "is invalid for the re-added totals")
+    decrypt_totals(keys, decoder, &context, &totals, &elements, &share_sets).map_err(|error| {
+        match error {
+            ThresholdError::InvalidShares { nodes } if nodes.len() == 1 => {
+                report_node(NodeId(nodes[0]), "is invalid for the re-added totals")
+            }
+            ThresholdError::RepeatedNode { node } => report_node(NodeId(node), "appears twice"),
+            ThresholdError::UndecodableTotal { index, source } => Finding::Lane {
+                lane: get_name(index),
+                cause: source.to_string(),
+            },
+            error => Finding::Result {
+                cause: format!("{chunk_name}: {error}"),
+            },
         }
-        ThresholdError::RepeatedNode { node } => report_node(NodeId(node), "appears twice"),
-        ThresholdError::UndecodableTotal { index, source } => Finding::Lane {
-            lane: get_name(index),
-            cause: source.to_string(),
-        },
-        error => Finding::Result {
-            cause: format!("{chunk_name}: {error}"),
-        },
     })
 }

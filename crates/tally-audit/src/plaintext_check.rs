@@ -5,7 +5,8 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tally_crypto::bid::Decoder;
 use tally_crypto::threshold::{
-    Decryption, FoldedChunk, PlaintextCheck, PublicKeySet, ThresholdError, WeightedTotals,
+    Decryption, FoldedChunk, PlaintextCheck, PublicKeySet, ThresholdError, WeightSeed,
+    WeightedTotals,
 };
 use tally_protocol::encoding::{decode, hash};
 use tally_protocol::{
@@ -94,10 +95,15 @@ fn fold_chunk(
         }
         _ => return Err(report("names another chunk")),
     };
-    let lanes = set.closed_set.chunks[index].iter();
-    let totals: Vec<_> = lanes.map(|lane| set.encode_total(round, *lane)).collect();
+    let (totals, elements) = set.get_totals(round, index);
     let context = set.closed_set.get_share_context(chunk);
-    let totals = WeightedTotals::new(keys, &context, &totals, &weight_seed.0);
+    let totals = WeightedTotals::new(
+        keys,
+        &context,
+        &totals,
+        &elements,
+        &WeightSeed::Hashed(weight_seed.0),
+    );
     let fold = |plaintext| FoldedChunk::new(decoder, &totals?, &plaintext);
     let folded = decode(bytes).ok().and_then(fold);
     Ok((

@@ -11,6 +11,7 @@ use divan::counter::ItemsCount;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_crypto::Context;
+use tally_crypto::PointBatch;
 use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, Decoder, EncryptionKey, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::{self, *};
@@ -30,6 +31,7 @@ struct Round {
     key_shares: Vec<KeyShare>,
     decoder: Decoder,
     totals: Vec<EncodedTotal>,
+    elements: PointBatch,
     share_sets: Vec<Vec<u8>>,
 }
 
@@ -81,14 +83,16 @@ static ROUND: LazyLock<Round> = LazyLock::new(|| {
             .0
         })
         .collect();
+    let mut elements = get_backend().create_identities(0);
     let totals: Vec<_> = (0..MAX_CHUNK_LANES)
         .map(|lane| {
             let mut total = LaneTotal::new(layout);
             for bid in 0..40 {
                 total.add_encoded(&bids[lane + bid * 9 / 4]).unwrap();
             }
+            elements.append(&total.get_elements());
             EncodedTotal {
-                ciphertext: total.to_bytes(),
+                ciphertext: total.get_base().compress().into_flattened(),
                 bid_count: 40,
             }
         })
@@ -104,6 +108,7 @@ static ROUND: LazyLock<Round> = LazyLock::new(|| {
         key_shares,
         decoder,
         totals,
+        elements,
         share_sets,
     }
 });
@@ -189,13 +194,14 @@ fn decrypt_chunk(bencher: Bencher, nodes: [u8; 14]) {
         keys,
         decoder,
         totals,
+        elements,
         share_sets,
         ..
     } = &*ROUND;
     let shares = nodes.map(|node| (node, share_sets[usize::from(node - 1)].as_slice()));
     bencher
         .counter(ItemsCount::new(CHUNK_ITEM_COUNT))
-        .bench(|| decrypt_totals(keys, decoder, &CONTEXT, totals, &shares).unwrap());
+        .bench(|| decrypt_totals(keys, decoder, &CONTEXT, totals, elements, &shares).unwrap());
 }
 
 fn create_repair_request() -> (TransportSecret, RepairRequest) {

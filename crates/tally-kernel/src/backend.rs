@@ -174,6 +174,13 @@ impl Backend {
         self.wrap_rows(Rows::create_identities(count))
     }
 
+    /// Copies the points of all `sequences`, in order.
+    pub fn concatenate<'a>(self, sequences: impl IntoIterator<Item = Points<'a>>) -> PointBatch {
+        let mut points = self.create_identities(0);
+        (sequences.into_iter()).for_each(|sequence| points.append(&sequence));
+        points
+    }
+
     pub(crate) fn wrap_rows(self, rows: Rows<'_>) -> Points<'_> {
         Points {
             backend: self,

@@ -6,6 +6,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tally_crypto::Context;
+use tally_crypto::bid::LaneTotal;
+use tally_crypto::threshold::EncodedTotal;
 
 use crate::encoding::hash;
 use crate::{
@@ -77,6 +79,27 @@ impl ClosedSet {
     /// Returns the context of the decryption shares of `chunk`.
     pub fn get_share_context(&self, chunk: u32) -> Context {
         hash("tally v1 share context", &(self.digest, chunk)).0
+    }
+
+    /// Returns what the proofs of share sets bind of `total`, which is that of `lane`.
+    pub fn encode_total(
+        &self,
+        manifest: &Manifest,
+        lane: LaneIndex,
+        total: &LaneTotal,
+    ) -> EncodedTotal {
+        EncodedTotal {
+            ciphertext: match self.format >= Format::V5 {
+                true => total.get_base().compress().into_flattened(),
+                false => total.to_bytes(),
+            },
+            bid_count: self.count_units(manifest, lane),
+        }
+    }
+
+    /// Returns the number of ciphertexts in the total of `lane`.
+    pub fn count_units(&self, manifest: &Manifest, lane: LaneIndex) -> u32 {
+        manifest.count_units(lane, self.lanes[lane.0 as usize].bid_count)
     }
 
     /// Clears every lane. `histograms` has one entry per lane in [`Self::chunks`], in order.

@@ -9,7 +9,7 @@ from ..crypto.bids import Ciphertext, verify_bid
 from ..crypto.decryption import Total
 from ..digests import build_lane_sets, derive_unit_context, hash_bid_ids, hash_ciphertext
 from ..errors import attribute_errors, require
-from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, TermsV3
+from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, ManifestV5, TermsV3
 from ..round import VerifiedRound, split_units
 from .submissions import AcceptedItem, check_submissions
 
@@ -87,5 +87,9 @@ def _add_lanes(
             units = split_units(b"".join(ciphertexts), round_.layout.ciphertext_size)
             summands = [Ciphertext.decode_prefix(round_.layout, each) for each in units]
         if summands:
-            totals[lane] = Total(len(summands), functools.reduce(operator.add, summands))
+            totals[lane] = Total(
+                len(summands),
+                functools.reduce(operator.add, summands),
+                are_elements_bound=not isinstance(round_.manifest, ManifestV5),
+            )
     return build_lane_sets(round_.manifest, id_digests, lanes), totals

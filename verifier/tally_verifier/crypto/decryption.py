@@ -14,8 +14,16 @@ from .transcript import Transcript
 
 @dataclass(frozen=True)
 class Total:
+    """`are_elements_bound` holds in a round before version 5."""
+
     bid_count: int
     ciphertext: Ciphertext
+    are_elements_bound: bool = False
+
+    def encode_bound_part(self) -> bytes:
+        """decryption.md 1.1."""
+        ciphertext = self.ciphertext
+        return ciphertext.encode() if self.are_elements_bound else ciphertext.ephemeral.encoding
 
 
 @dataclass(frozen=True)
@@ -44,7 +52,7 @@ def verify_share_set(
         "tally v1 decryption shares", key_set.digest, chunk_context, struct.pack("<Q", len(totals))
     )
     for total in totals:
-        transcript.append(struct.pack("<I", total.bid_count), total.ciphertext.encode())
+        transcript.append(struct.pack("<I", total.bid_count), total.encode_bound_part())
     transcript.append(bytes([node]), data[:-192])
     lane_coefficients = transcript.derive_coefficients("lane coefficients", len(totals))
     key_coefficients = transcript.derive_coefficients("key coefficients", element_count)

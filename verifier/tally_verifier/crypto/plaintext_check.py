@@ -44,7 +44,7 @@ def fold_chunk(
     lanes = [points[i : i + element_count] for i in range(0, len(points), element_count)]
     ciphertexts = [total.ciphertext for total in totals]
     transcript = Transcript("tally v3 reported plaintext", chunk_context)
-    transcript.append(*(ciphertext.encode() for ciphertext in ciphertexts), report)
+    transcript.append(*(total.encode_bound_part() for total in totals), report)
     coefficients = transcript.derive_coefficients("lane coefficients", len(totals))
     differences = [
         Ciphertext(each.ephemeral, [c - m for c, m in zip(each.elements, lane, strict=True)])

@@ -7,6 +7,7 @@ use curve25519_dalek::Scalar;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_audit::{AuditError, Finding, Report, audit_archive};
+use tally_crypto::PointBatch;
 use tally_crypto::bid::award::prove_declaration;
 use tally_crypto::bid::{BidSecret, Decoder, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::{
@@ -597,33 +598,44 @@ impl Fixture {
         Item { lane, bytes }
     }
 
-    pub fn add_lane_bids(&self, lane: LaneIndex) -> EncodedTotal {
-        let (mut total, mut bid_count) = (LaneTotal::new(self.round.layout()), 0);
-        for (_, item, secrets) in self.encrypted_bids.iter().filter(|bid| bid.1.lane == lane) {
-            total
-                .add_encoded(&item.bytes)
-                .expect("the bid is well-formed");
-            bid_count += secrets.len() as u32;
-        }
-        EncodedTotal {
-            ciphertext: total.to_bytes(),
-            bid_count,
-        }
+    /// Returns the totals of `lanes`, and their elements.
+    pub fn add_lane_bids(&self, lanes: &[LaneIndex]) -> (Vec<EncodedTotal>, PointBatch) {
+        let mut elements = self.keys.get_backend().create_identities(0);
+        let add_bids = |lane: &LaneIndex| {
+            let (mut total, mut bid_count) = (LaneTotal::new(self.round.layout()), 0);
+            for (_, item, secrets) in self.encrypted_bids.iter().filter(|bid| bid.1.lane == *lane) {
+                total
+                    .add_encoded(&item.bytes)
+                    .expect("the bid is well-formed");
+                bid_count += secrets.len() as u32;
+            }
+            elements.append(&total.get_elements());
+            let mut ciphertext = total.to_bytes();
+            if self.round.manifest().format >= Format::V5 {
+                ciphertext.truncate(32);
+            }
+            EncodedTotal {
+                ciphertext,
+                bid_count,
+            }
+        };
+        (lanes.iter().map(add_bids).collect(), elements)
     }
 
     fn decrypt_set(&mut self, set: &ClosedSet) {
         let decoder = Decoder::new(self.round.layout());
         let (mut histograms, mut seed) = (Vec::new(), Digest([0; 32]));
         for (chunk, lanes) in (0..).zip(&set.chunks) {
-            let totals: Vec<_> = lanes.iter().map(|lane| self.add_lane_bids(*lane)).collect();
+            let (totals, elements) = self.add_lane_bids(lanes);
             let context = set.get_share_context(chunk);
             let create_shares = |share| {
                 create_decryption_shares(&self.keys, share, &context, &totals, &mut self.rng)
             };
             let share_sets: Vec<_> = self.key_shares.iter().map(create_shares).collect();
             let inputs: Vec<_> = (1..).zip(share_sets.iter().map(Vec::as_slice)).collect();
-            let decryption = decrypt_totals(&self.keys, &decoder, &context, &totals, &inputs)
-                .expect("the shares are valid");
+            let decryption =
+                decrypt_totals(&self.keys, &decoder, &context, &totals, &elements, &inputs)
+                    .expect("the shares are valid");
             histograms.extend(decryption.get_histograms().expect("no element is hard"));
             seed = Digest(decryption.seed);
             let sign_shares =

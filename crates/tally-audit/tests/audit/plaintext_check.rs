@@ -2,7 +2,8 @@
 
 use tally_crypto::bid::{Decoder, ReportedElement, ReportedPlaintext};
 use tally_crypto::threshold::{
-    FoldedChunk, PlaintextCheck, WeightedTotals, create_decryption_shares, decrypt_totals,
+    FoldedChunk, PlaintextCheck, WeightSeed, WeightedTotals, create_decryption_shares,
+    decrypt_totals,
 };
 use tally_protocol::encoding::{encode, hash};
 use tally_protocol::{Format, LANES_PER_CHUNK, LaneIndex, RecordBody, hash_plaintext};
@@ -13,13 +14,14 @@ use crate::fixture::*;
 pub fn replace_shares(fixture: &mut Fixture, edit: impl Fn(usize, &mut ReportedPlaintext)) {
     let result = fixture.get_result().clone();
     let lanes = (0..).map(LaneIndex).zip(&result.lanes);
-    let totals: Vec<_> = lanes
+    let lanes: Vec<_> = lanes
         .filter(|(_, lane)| !lane.supply.is_empty())
-        .map(|(index, _)| fixture.add_lane_bids(index))
+        .map(|(index, _)| index)
         .collect();
     let (keys, decoder) = (&fixture.keys, Decoder::new(fixture.round.layout()));
     let (mut chunks, mut digests, mut records) = (Vec::new(), Vec::new(), Vec::new());
-    for (chunk, totals) in (0_u32..).zip(totals.chunks(LANES_PER_CHUNK)) {
+    for (chunk, lanes) in (0_u32..).zip(lanes.chunks(LANES_PER_CHUNK)) {
+        let (totals, elements) = fixture.add_lane_bids(lanes);
         let closed_set = result.certificate.statement.closed_set;
         let context = hash("tally v1 share context", &(closed_set, chunk)).0;
         let entries = QUORUM.iter().zip(&fixture.shares[3 * chunk as usize..]);
@@ -29,11 +31,17 @@ pub fn replace_shares(fixture: &mut Fixture, edit: impl Fn(usize, &mut ReportedP
             };
             (*node, &shares[..])
         }));
-        let decryption = decrypt_totals(keys, &decoder, &context, totals, &share_sets)
+        let decryption = decrypt_totals(keys, &decoder, &context, &totals, &elements, &share_sets)
             .expect("the shares are valid");
         let mut report = decoder.report_lanes(&decryption.lanes);
         edit(chunk as usize, &mut report);
-        let totals = WeightedTotals::new(keys, &context, totals, &[0; 32]);
+        let totals = WeightedTotals::new(
+            keys,
+            &context,
+            &totals,
+            &elements,
+            &WeightSeed::Hashed([0; 32]),
+        );
         let folded = totals.and_then(|totals| FoldedChunk::new(&decoder, &totals, &report));
         chunks.push(folded.expect("the report is valid"));
         let plaintext = encode(&report);

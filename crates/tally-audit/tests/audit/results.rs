@@ -56,7 +56,7 @@ fn share_for_a_thin_lane_names_the_node() {
         chunks: Vec::new(),
     }
     .get_share_context(0);
-    let totals = [0, 1, 2].map(|lane| fixture.add_lane_bids(LaneIndex(lane)));
+    let (totals, _) = fixture.add_lane_bids(&[0, 1, 2].map(LaneIndex));
     let Fixture {
         keys,
         key_shares,

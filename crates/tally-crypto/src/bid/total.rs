@@ -1,6 +1,6 @@
 //! The encrypted sum of a lane's bids (section 7).
 
-use tally_kernel::{Backend, PointBatch};
+use tally_kernel::{Backend, PointBatch, Points};
 
 use super::{BidError, BidLayout, VerifiedBids};
 
@@ -61,6 +61,16 @@ impl LaneTotal {
     /// Encodes the total as a ciphertext of [`BidLayout::ciphertext_size`] bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
         self.points.compress().into_flattened()
+    }
+
+    /// Borrows `R`, on which alone the total's decryption shares depend.
+    pub fn get_base(&self) -> Points<'_> {
+        self.points.slice(0..1)
+    }
+
+    /// Borrows `C_0, …, C_{m-1}`.
+    pub fn get_elements(&self) -> Points<'_> {
+        self.points.slice(1..self.points.len())
     }
 
     /// Encodes the total for this node's own disk, in twice the size of [`Self::to_bytes`] and a

@@ -6,16 +6,14 @@
 //! `Σ α_l·β_j·S_{l,j} = (Σ β_j·x_j)·(Σ α_l·R_l)`. A second one covers the seed share, whose key
 //! and base are unrelated to the others.
 
-use std::ops::Range;
-
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_core::CryptoRng;
-use tally_kernel::{BaseTable, PointBatch};
+use tally_kernel::{BaseTable, PointBatch, Points};
 use zeroize::Zeroizing;
 
 use super::combination::vartime_unblind;
 use super::dleq::{DLEQ_FIELD_COUNT, DleqStatement, append_dleq_proof};
-use super::fields::{FIELD_SIZE, Field, parse_points, split_fields};
+use super::fields::{FIELD_SIZE, parse_points, split_fields};
 use super::sampling::{compute_inner_product, derive_coefficients, vartime_sum_products};
 use super::{KeyShare, MessageFault, PublicKeySet, ThresholdError};
 use crate::Context;
@@ -26,10 +24,10 @@ use crate::transcript::Transcript;
 /// The most lanes that one share set covers.
 pub const MAX_CHUNK_LANES: usize = 128;
 
-/// The encrypted sum of one lane's bids.
+/// What the proofs of a share set bind of the encrypted sum of one lane's bids.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EncodedTotal {
-    /// `R, C_0, …, C_{m-1}`, 32 bytes each.
+    /// `R`, in 32 bytes. In a round before format 5, `C_0, …, C_{m-1}` follow.
     pub ciphertext: Vec<u8>,
     /// The number of bids in the sum.
     pub bid_count: u32,
@@ -96,19 +94,24 @@ pub fn verify_decryption_shares(
 }
 
 /// Verifies exactly `threshold` share sets of distinct nodes, in any order, then combines them and
-/// decodes every total, except for its hard elements.
+/// decodes every total, except for its hard elements. `elements` has the `C_j` of each of `totals`.
 ///
 /// # Errors
 ///
 /// [`ThresholdError::InvalidShares`] names every node whose set is invalid.
+///
+/// # Panics
+///
+/// If `elements` has another length.
 pub fn decrypt_totals(
     keys: &PublicKeySet,
     decoder: &Decoder,
     context: &Context,
     totals: &[EncodedTotal],
+    elements: &Points<'_>,
     shares: &[(u8, &[u8])],
 ) -> Result<Decryption, ThresholdError> {
-    let (plaintexts, seed) = unblind_totals(keys, context, totals, shares)?;
+    let (plaintexts, seed) = unblind_totals(keys, context, totals, elements, shares)?;
     let element_count = keys.dimensions.element_count;
     let mut lanes = Vec::with_capacity(totals.len());
     for (index, total) in totals.iter().enumerate() {
@@ -125,14 +128,14 @@ pub(super) fn unblind_totals(
     keys: &PublicKeySet,
     context: &Context,
     totals: &[EncodedTotal],
+    elements: &Points<'_>,
     shares: &[(u8, &[u8])],
 ) -> Result<(PointBatch, [u8; 32]), ThresholdError> {
     let nodes: Vec<u8> = shares.iter().map(|&(node, _)| node).collect();
     keys.dimensions.check_quorum(&nodes)?;
     let chunk = Chunk::parse(keys, context, totals)?;
     let share_sets = chunk.verify_share_sets(shares)?;
-    let element_count = keys.dimensions.element_count;
-    let mut elements = parse_totals(keys, totals, 1..1 + element_count)?;
+    let mut elements = elements.to_backend(keys.get_backend()).into_owned();
     // The seed share blinds no element, so unblinding the identity gives the seed point, negated.
     let seed_index = elements.len();
     elements.append(&keys.get_backend().create_identities(1));
@@ -145,22 +148,24 @@ pub(super) fn unblind_totals(
     Ok((plaintexts, seed))
 }
 
-/// Decompresses the points at `field_range` of every total, whose lengths were checked.
-pub(super) fn parse_totals(
+/// Decompresses the `R` of every total.
+pub(super) fn parse_bases(
     keys: &PublicKeySet,
     totals: &[EncodedTotal],
-    field_range: Range<usize>,
 ) -> Result<PointBatch, ThresholdError> {
-    let mut fields: Vec<Field> = Vec::with_capacity(totals.len() * field_range.len());
-    for total in totals {
-        fields.extend_from_slice(&total.ciphertext.as_chunks().0[field_range.clone()]);
-    }
-    keys.get_backend()
-        .decompress(&fields)
-        .map_err(|error| ThresholdError::InvalidTotal {
-            index: error.index / field_range.len(),
-            fault: MessageFault::NonCanonicalPoint,
-        })
+    let read_base = |(index, total): (usize, &EncodedTotal)| {
+        let field_count = match total.ciphertext.len() {
+            FIELD_SIZE => 1,
+            _ => 1 + keys.dimensions.element_count,
+        };
+        let fields = split_fields(&total.ciphertext, field_count);
+        Ok(fields.map_err(|fault| ThresholdError::InvalidTotal { index, fault })?[0])
+    };
+    let fields: Result<Vec<_>, _> = totals.iter().enumerate().map(read_base).collect();
+    (keys.get_backend().decompress(&fields?)).map_err(|error| ThresholdError::InvalidTotal {
+        index: error.index,
+        fault: MessageFault::NonCanonicalPoint,
+    })
 }
 
 /// The part of the statement that all nodes' share sets have in common.
@@ -200,10 +205,7 @@ impl<'a> Chunk<'a> {
             .append(context)
             .append(&(totals.len() as u64).to_le_bytes());
 
-        for (index, total) in totals.iter().enumerate() {
-            split_fields(&total.ciphertext, 1 + keys.dimensions.element_count)
-                .map_err(|fault| ThresholdError::InvalidTotal { index, fault })?;
-
+        for total in totals {
             transcript
                 .append(&total.bid_count.to_le_bytes())
                 .append(&total.ciphertext);
@@ -216,7 +218,7 @@ impl<'a> Chunk<'a> {
         let seed_base = RistrettoPoint::from_uniform_bytes(&uniform_bytes);
         Ok(Self {
             keys,
-            lane_bases: parse_totals(keys, totals, 0..1)?,
+            lane_bases: parse_bases(keys, totals)?,
             seed_base,
             transcript,
         })

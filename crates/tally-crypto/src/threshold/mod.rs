@@ -41,7 +41,7 @@ pub use error::{MessageFault, ThresholdError};
 pub use helper_selection::choose_repair_helpers;
 pub use keys::{KeyShare, PublicKeySet};
 pub use parameters::{DkgParameters, MAX_NODES};
-pub use plaintext_check::{FoldedChunk, PlaintextCheck, WeightedTotals};
+pub use plaintext_check::{FoldedChunk, PlaintextCheck, WeightSeed, WeightedTotals};
 pub use repair::{
     RepairFaults, RepairRequest, combine_repair_contributions, create_repair_contribution,
 };

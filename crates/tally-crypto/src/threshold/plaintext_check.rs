@@ -10,15 +10,36 @@
 //! nearly all of the work.
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use tally_kernel::PointBatch;
+use tally_kernel::{PointBatch, Points};
 
-use super::decryption::{parse_totals, unblind_totals};
-use super::fields::{FIELD_SIZE, split_fields};
+use super::decryption::{parse_bases, unblind_totals};
 use super::sampling::{derive_coefficients, vartime_sum_products};
 use super::{EncodedTotal, PublicKeySet, ThresholdError};
 use crate::Context;
 use crate::bid::{DecodeError, Decoder, LanePlaintext, ReportedPlaintext};
 use crate::transcript::Transcript;
+
+/// The source of a verifier's weights. It must be the same for all chunks of a check.
+#[derive(Clone, Copy)]
+pub enum WeightSeed {
+    /// A secret. A reporter can only guess, once for each check that a quorum has signed, so the weights
+    /// have 64 bits, which halves the work.
+    Secret([u8; 32]),
+    /// A hash of the closed set and of all plaintexts. The weights have 128 bits.
+    Hashed([u8; 32]),
+}
+
+impl WeightSeed {
+    fn derive_weights(&self, count: usize) -> Vec<u128> {
+        let (seed, shift) = match self {
+            Self::Secret(seed) => (seed, 64),
+            Self::Hashed(seed) => (seed, 0),
+        };
+        let mut transcript = Transcript::new("tally v5 check weights");
+        let weights = derive_coefficients(transcript.append(seed), "weights", count);
+        weights.into_iter().map(|weight| weight >> shift).collect()
+    }
+}
 
 /// The totals of one chunk, each with its elements reduced to their weighted sum.
 #[derive(Clone)]
@@ -34,36 +55,32 @@ pub struct WeightedTotals {
 }
 
 impl WeightedTotals {
-    /// Returns `None` if `totals` are malformed. `context` is that of the chunk's shares.
-    ///
-    /// `weight_seed` must be the same for all chunks of a check, and unknown to whoever chooses a
-    /// plaintext: either secret, or a hash of the closed set and of all plaintexts.
+    /// Returns `None` if `totals` are malformed. `context` is that of the chunk's shares, and `elements`
+    /// has the `C_j` of each of `totals`.
     pub fn new(
         keys: &PublicKeySet,
         context: &Context,
         totals: &[EncodedTotal],
-        weight_seed: &[u8; 32],
+        elements: &Points<'_>,
+        weight_seed: &WeightSeed,
     ) -> Option<Self> {
         let element_count = keys.dimensions.element_count;
         let mut transcript = Transcript::new("tally v3 reported plaintext");
         transcript.append(context);
         for total in totals {
-            split_fields(&total.ciphertext, 1 + element_count).ok()?;
             transcript.append(&total.ciphertext);
         }
-        let mut seed_transcript = Transcript::new("tally v5 check weights");
-        seed_transcript.append(weight_seed);
-        let weights = derive_coefficients(&mut seed_transcript, "weights", element_count);
-        let parse_column = |(index, &weight): (usize, &u128)| {
-            let points = parse_totals(keys, totals, 1 + index..2 + index);
-            Some((weight.into(), points.ok()?))
+        let weights = weight_seed.derive_weights(element_count);
+        let select_column = |(index, &weight): (usize, &u128)| {
+            let indices = (0..totals.len()).map(|lane| lane * element_count + index);
+            (weight.into(), elements.select(indices))
         };
-        let columns: Option<Vec<_>> = weights.iter().enumerate().map(parse_column).collect();
+        let columns = Vec::from_iter(weights.iter().enumerate().map(select_column));
         Some(Self {
             transcript,
             bid_counts: totals.iter().map(|total| total.bid_count).collect(),
-            bases: parse_totals(keys, totals, 0..1).ok()?,
-            sums: keys.get_backend().combine_columns(&columns?),
+            bases: parse_bases(keys, totals).ok()?,
+            sums: keys.get_backend().combine_columns(&columns),
             weights,
         })
     }
@@ -156,9 +173,7 @@ impl PlaintextCheck {
                 keys.get_backend().import_points(&points),
             )
         };
-        // Every element is the identity, whose encoding is zeros.
-        let mut ciphertext = fold(|chunk| chunk.base).compress().as_bytes().to_vec();
-        ciphertext.resize((1 + weights.len()) * FIELD_SIZE, 0);
+        let ciphertext = fold(|chunk| chunk.base).compress().as_bytes().to_vec();
         Self {
             context: transcript.derive_digest("context"),
             totals: [EncodedTotal {
@@ -182,7 +197,9 @@ impl PlaintextCheck {
         keys: &PublicKeySet,
         shares: &[(u8, &[u8])],
     ) -> Result<[u8; 32], ThresholdError> {
-        let (elements, seed) = unblind_totals(keys, &self.context, &self.totals, shares)?;
+        let identities = keys.get_backend().create_identities(self.weights.len());
+        let (elements, seed) =
+            unblind_totals(keys, &self.context, &self.totals, &identities, shares)?;
         let elements = elements.slice(0..self.weights.len());
         let sum = vartime_sum_products(self.weights.iter().copied(), elements);
         let source = DecodeError::NoSolution(0);

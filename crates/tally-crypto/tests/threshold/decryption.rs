@@ -3,10 +3,9 @@
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::seq::SliceRandom;
-use tally_crypto::Context;
-use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, Decoder, EncryptionKey, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::*;
+use tally_crypto::{Context, PointBatch, RootSecret};
 
 use crate::fixture::{
     Committee, Enrolment, borrow_messages, create_rng, list_mutations, list_non_canonical_variants,
@@ -20,6 +19,7 @@ pub struct Round {
     pub committee: Committee,
     pub decoder: Decoder,
     pub totals: Vec<EncodedTotal>,
+    pub elements: PointBatch,
     pub histograms: Vec<Vec<u32>>,
 }
 
@@ -30,6 +30,7 @@ impl Round {
         let key = EncryptionKey::new(layout, &committee.keys.encryption_keys()).unwrap();
         let rng = &mut create_rng(5);
         let (mut totals, mut histograms) = (Vec::new(), Vec::new());
+        let mut elements = key.get_backend().create_identities(0);
         for steps in [
             &[0, 1, 1, step_count - 1][..],
             &[2, 2, 2, 0, step_count / 2],
@@ -52,8 +53,9 @@ impl Round {
                     .unwrap();
                 histogram[usize::from(step)] += 1;
             }
+            elements.append(&total.get_elements());
             totals.push(EncodedTotal {
-                ciphertext: total.to_bytes(),
+                ciphertext: total.get_base().compress().into_flattened(),
                 bid_count: steps.len() as u32,
             });
             histograms.push(histogram);
@@ -62,6 +64,7 @@ impl Round {
             committee,
             decoder: Decoder::new(layout),
             totals,
+            elements,
             histograms,
         }
     }
@@ -101,7 +104,14 @@ impl Round {
     pub fn decrypt(&self, shares: &[(u8, Vec<u8>)]) -> Result<Decryption, ThresholdError> {
         let shares = borrow_messages(shares);
         self.compare_backends(|keys| {
-            decrypt_totals(keys, &self.decoder, &CONTEXT, &self.totals, &shares)
+            decrypt_totals(
+                keys,
+                &self.decoder,
+                &CONTEXT,
+                &self.totals,
+                &self.elements,
+                &shares,
+            )
         })
     }
 
@@ -311,8 +321,14 @@ fn shares_for_another_set_chunk_or_key_are_refused() {
         Err(name_nodes(&[1]))
     );
 
+    // The proofs of an earlier format bind the elements too.
+    let whole = [
+        &totals[1].ciphertext,
+        round.elements.compress()[2..].as_flattened(),
+    ]
+    .concat();
     let ciphertexts = list_mutations(&totals[1].ciphertext, |_| true).into_iter();
-    let changed = ciphertexts.map(|ciphertext| EncodedTotal {
+    let changed = ciphertexts.chain([whole]).map(|ciphertext| EncodedTotal {
         ciphertext,
         ..totals[1].clone()
     });
@@ -346,11 +362,15 @@ fn empty_and_full_chunks_give_the_same_seed() {
     let seed = round.decrypt(&round.create_shares(1..=3)).unwrap().seed;
     // Sums of no bids consist of identity points.
     let identity_total = EncodedTotal {
-        ciphertext: vec![0; 96],
+        ciphertext: vec![0; 32],
         bid_count: 0,
     };
     for lane_count in [0, MAX_CHUNK_LANES] {
         round.totals = vec![identity_total.clone(); lane_count];
+        round.elements = round
+            .elements
+            .get_backend()
+            .create_identities(2 * lane_count);
         let decryption = round.decrypt(&round.create_shares(2..=4)).unwrap();
         assert_eq!(
             decryption.get_histograms(),
@@ -372,6 +392,7 @@ fn empty_and_full_chunks_give_the_same_seed() {
 fn invalid_totals_are_errors() {
     let mut round = Round::new(Committee::generate(4, 3, 2));
     let valid = round.totals[0].clone();
+    round.elements = round.elements.select([0, 1, 0, 1]);
     let mut get_error = |totals: Vec<EncodedTotal>| {
         round.totals = totals;
         round.decrypt(&round.create_shares(1..=3)).unwrap_err()
@@ -381,7 +402,7 @@ fn invalid_totals_are_errors() {
         ThresholdError::TooManyLanes { lane_count: 129 }
     );
     let mut ciphertexts = list_non_canonical_variants(&valid.ciphertext, |_| true);
-    ciphertexts.extend([Vec::new(), valid.ciphertext[..64].to_vec()]);
+    ciphertexts.extend([Vec::new(), valid.ciphertext.repeat(2)]);
     for ciphertext in ciphertexts {
         let error = get_error(vec![
             valid.clone(),

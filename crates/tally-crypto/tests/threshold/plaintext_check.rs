@@ -17,7 +17,13 @@ fn decrypt_round(candidate_limit: u64) -> (Round, Decryption) {
 
 fn fold_chunk(round: &Round, report: &ReportedPlaintext) -> Option<FoldedChunk> {
     let keys = &round.committee.keys;
-    let totals = WeightedTotals::new(keys, &CONTEXT, &round.totals, &[5; 32])?;
+    let totals = WeightedTotals::new(
+        keys,
+        &CONTEXT,
+        &round.totals,
+        &round.elements,
+        &WeightSeed::Secret([5; 32]),
+    )?;
     FoldedChunk::new(&round.decoder, &totals, report)
 }
 
@@ -154,8 +160,9 @@ fn shares_do_not_depend_on_the_weights() {
         &round.committee.keys,
         round.decoder.report_lanes(&decryption.lanes),
     );
-    let [first, second] = [1, 2].map(|seed| {
-        let totals = WeightedTotals::new(keys, &CONTEXT, &round.totals, &[seed; 32]).unwrap();
+    let [first, second] = [WeightSeed::Secret([1; 32]), WeightSeed::Hashed([2; 32])].map(|seed| {
+        let totals =
+            WeightedTotals::new(keys, &CONTEXT, &round.totals, &round.elements, &seed).unwrap();
         let chunk = FoldedChunk::new(&round.decoder, &totals, &report).unwrap();
         let check = PlaintextCheck::new(keys, [&chunk].into_iter());
         (check.context, check.totals)

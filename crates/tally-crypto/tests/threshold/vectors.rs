@@ -125,11 +125,12 @@ fn generate_keys() -> (Committee, Value) {
 }
 
 /// Two lanes with one step per element, so that each plaintext is a bid count.
-fn decrypt_chunk(committee: &Committee) -> Value {
+/// The proofs bind the first `bound_size` bytes of each total.
+fn decrypt_chunk(committee: &Committee, bound_size: usize) -> Value {
     let rng = &mut create_rng(2);
     let (keys, context, nodes) = (&committee.keys, [2; 32], [1, 2, 4]);
     let histograms = [[3_u32, 2], [0, 6]];
-    let totals = histograms.map(|histogram| {
+    let ciphertexts = histograms.map(|histogram| {
         let randomness = Scalar::random(rng);
         let mut ciphertext = encode_point(&RistrettoPoint::mul_base(&randomness)).to_vec();
         for (key, count) in keys.encryption_keys().iter().zip(histogram) {
@@ -137,11 +138,20 @@ fn decrypt_chunk(committee: &Committee) -> Value {
                 &(randomness * decode_point(key) + RistrettoPoint::mul_base(&count.into())),
             ));
         }
-        EncodedTotal {
-            ciphertext,
-            bid_count: 6,
-        }
+        ciphertext
     });
+    let totals = ciphertexts.each_ref().map(|ciphertext| EncodedTotal {
+        ciphertext: ciphertext[..bound_size].to_vec(),
+        bid_count: 6,
+    });
+    let elements = ciphertexts
+        .each_ref()
+        .map(|ciphertext| &ciphertext[32..])
+        .concat();
+    let elements = keys
+        .get_backend()
+        .decompress(elements.as_chunks().0)
+        .unwrap();
 
     let coefficients = nodes.map(|node| compute_lagrange_coefficient(&nodes, node, 0));
     let mut seed_point = RistrettoPoint::default();
@@ -182,6 +192,7 @@ fn decrypt_chunk(committee: &Committee) -> Value {
         &decoder,
         &context,
         &totals,
+        &elements,
         &borrow_messages(&share_sets),
     );
     assert_eq!(
@@ -190,7 +201,7 @@ fn decrypt_chunk(committee: &Committee) -> Value {
     );
     json!({
         "chunk_context": hex::encode(context),
-        "totals": totals.map(|total| json!({ "ciphertext": hex::encode(total.ciphertext), "bid_count": total.bid_count })),
+        "totals": ciphertexts.map(|ciphertext| json!({ "ciphertext": hex::encode(ciphertext), "bid_count": 6 })),
         "seed_base": hex::encode(encode_point(&derive_seed_base(dkg_context))),
         "share_sets": share_set_values,
         "invalid_share_sets": invalid_share_sets,
@@ -252,7 +263,8 @@ fn committed_vectors_match_the_reference_and_the_library() {
     let (committee, key_generation) = generate_keys();
     let vectors = json!({
         "key_generation": key_generation,
-        "decryption": decrypt_chunk(&committee),
+        "decryption": decrypt_chunk(&committee, 96),
+        "decryption_v5": decrypt_chunk(&committee, 32),
         "repair": repair_share(&committee),
     });
     if std::env::var_os("UPDATE_VECTORS").is_some() {

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tally_crypto::Context as ShareContext;
-use tally_crypto::threshold::{Decryption, EncodedTotal, ThresholdError, decrypt_totals};
+use tally_crypto::threshold::{Decryption, ThresholdError, decrypt_totals};
 use tally_protocol::encoding::encode;
 use tally_protocol::{NodeId, NodeSet, Record, RecordBody, Signed};
 
+use super::partial::ChunkTotals;
 use super::{DecryptionOutput, RoundKeys};
 use crate::context::Context;
 use crate::{BatchId, BatchSource};
@@ -145,7 +145,7 @@ impl Combination {
         keys: &RoundKeys,
         faulty_nodes: NodeSet,
         index: usize,
-        totals: Arc<[EncodedTotal]>,
+        totals: ChunkTotals,
     ) {
         let chunk = self.chunks.entry(index).or_default();
         if !chunk.is_running
@@ -154,8 +154,7 @@ impl Combination {
         {
             let keys = keys.clone();
             context.run_job("decrypt_totals", move |source, _| {
-                let share_context = keys.set.get_share_context(index as u32);
-                let outcome = decrypt_chunk(&keys, &share_context, &totals, &sources, source);
+                let outcome = decrypt_chunk(&keys, &totals, &sources, source);
                 DecryptionOutput::Chunk(index, outcome)
             });
             chunk.is_running = true;
@@ -232,13 +231,20 @@ pub(super) fn combine_sets<T>(
 
 fn decrypt_chunk(
     keys: &RoundKeys,
-    context: &ShareContext,
-    totals: &[EncodedTotal],
+    totals: &ChunkTotals,
     sources: &[(NodeId, ShareSource)],
     source: &dyn BatchSource,
 ) -> Result<Combined, Failure> {
     let decryption = combine_sets(sources, source, |shares| {
-        decrypt_totals(&keys.key_set, &keys.decoder, context, totals, shares)
+        let (context, elements) = (totals.get_share_context(), totals.sum_elements());
+        decrypt_totals(
+            &keys.key_set,
+            &keys.decoder,
+            &context,
+            &totals.encoded,
+            &elements,
+            shares,
+        )
     })?;
     Ok(Combined {
         plaintext: encode(&keys.decoder.report_lanes(&decryption.lanes)),

@@ -3,13 +3,14 @@
 //! The last bid is usually executed seconds before the set is closed, and the workers are idle in
 //! between. So the node drafts its shares in memory for the bids accepted so far. If one more is
 //! accepted, the draft is dropped; nothing leaves until the draft's set is the closed one. With several
-//! shards, a draft rests on uncertified summaries, and is dropped unless exactly those are certified.
+//! shards, a draft rests on the heads of uncertified summaries, and is dropped unless exactly those are certified.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_crypto::threshold::{EncodedTotal, KeyShare, PublicKeySet, create_decryption_shares};
+use tally_crypto::{PointBatch, PointBytes};
 use tally_protocol::{ClosedSet, ItemKind, LaneIndex, VerifiedRound};
 use zeroize::Zeroizing;
 
@@ -39,6 +40,29 @@ pub(crate) enum PartialDecryptionOutput {
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct DraftId(usize);
 
+/// Identifies a draft and the elements of its totals, which can change while its shares stay valid.
+pub(super) type TotalsId = (DraftId, usize);
+
+/// The totals of one chunk of a draft.
+pub(super) struct ChunkTotals {
+    pub encoded: Arc<[EncodedTotal]>,
+    index: usize,
+    round: Arc<VerifiedRound>,
+    set: Arc<ClosedSet>,
+    bids: Arc<dyn AcceptedSet>,
+}
+
+impl ChunkTotals {
+    pub fn get_share_context(&self) -> tally_crypto::Context {
+        self.set.get_share_context(self.index as u32)
+    }
+
+    /// Returns the `C_j` of each total, which belongs in a job.
+    pub fn sum_elements(&self) -> PointBatch {
+        (self.bids).sum_elements(&self.round, &self.set.chunks[self.index])
+    }
+}
+
 pub(crate) enum Progress {
     Summed(Result<Vec<EncodedTotal>, TotalError>),
     Shared(Zeroizing<Vec<u8>>),
@@ -60,6 +84,8 @@ pub(crate) struct Draft {
     round: Arc<VerifiedRound>,
     set: Arc<ClosedSet>,
     bids: Arc<dyn AcceptedSet>,
+    /// The [`ShardSource::get_element_version`] of `bids`.
+    element_version: Option<usize>,
     chunks: Vec<Chunk>,
 }
 
@@ -100,19 +126,22 @@ impl PartialDecryption {
         self.draft.as_ref().map(|draft| &draft.set)
     }
 
-    /// Identifies [`Self::draft_set`] and its totals.
-    pub fn get_draft_id(&self) -> Option<DraftId> {
-        self.draft.as_ref().map(|draft| draft.id)
+    /// Identifies [`Self::draft_set`] and its totals, once those have elements.
+    pub(super) fn get_totals_id(&self) -> Option<TotalsId> {
+        let draft = self.draft.as_ref()?;
+        Some((draft.id, draft.element_version?))
     }
 
-    /// Returns the totals of a chunk of [`Self::draft_set`], once they are summed.
-    pub fn get_draft_totals(&self, chunk: usize) -> Option<Arc<[EncodedTotal]>> {
-        self.draft.as_ref()?.chunks[chunk].totals.clone()
-    }
-
-    /// Returns the totals of a chunk of the closed set, once they are summed.
-    pub fn get_totals(&self, chunk: usize) -> Option<Arc<[EncodedTotal]>> {
-        self.get_draft_totals(chunk).filter(|_| self.is_closed)
+    /// Returns the totals of the chunk at `index` of [`Self::draft_set`], once they are summed.
+    pub(super) fn get_totals(&self, index: usize) -> Option<ChunkTotals> {
+        let draft = (self.draft.as_ref()).filter(|draft| draft.element_version.is_some())?;
+        Some(ChunkTotals {
+            encoded: draft.chunks[index].totals.clone()?,
+            index,
+            round: draft.round.clone(),
+            set: draft.set.clone(),
+            bids: draft.bids.clone(),
+        })
     }
 
     /// Returns the share sets that may now leave, each with the index of its chunk.
@@ -247,6 +276,13 @@ impl PartialDecryption {
         if (self.draft_set()).is_some_and(|set| set.withdrawn_lanes != terms.withdrawn_lanes) {
             self.drop_draft(context);
         }
+        let element_version = shard.get_element_version();
+        if let Some(draft) = &mut self.draft
+            && draft.element_version != element_version
+            && let Some(bids) = shard.get_accepted_set()
+        {
+            (draft.bids, draft.element_version) = (bids, element_version);
+        }
         // Certified summaries can arrive before this node's control log has the last withdrawal.
         self.is_closed = shard.is_complete(ItemKind::Bid) && ledger.is_closed(ItemKind::Bid);
         let is_past_close = context.get_time() >= terms.close_time;
@@ -270,6 +306,7 @@ impl PartialDecryption {
                         round,
                         set,
                         bids,
+                        element_version,
                     }
                 });
                 PartialDecryptionOutput::Draft(bid_version, draft)
@@ -283,17 +320,22 @@ impl Draft {
         let (draft, round) = (self.id, self.round.clone());
         let (set, bids) = (self.set.clone(), self.bids.clone());
         context.run_job("sum_lanes", move |source: &dyn BatchSource, _| {
-            let sums = set.chunks[chunk].iter().map(|lane| {
-                Ok(EncodedTotal {
-                    ciphertext: bids.sum_lane(&round, *lane, source)?,
-                    bid_count: (round.manifest())
-                        .count_units(*lane, set.lanes[lane.0 as usize].bid_count),
-                })
+            let lanes = &set.chunks[chunk];
+            let encode_total = |(lane, base): (&LaneIndex, PointBytes)| EncodedTotal {
+                ciphertext: base.into(),
+                bid_count: set.count_units(round.manifest(), *lane),
+            };
+            let totals = (bids.sum_bases(&round, lanes, source)).map(|bases| {
+                lanes
+                    .iter()
+                    .zip(bases.compress())
+                    .map(encode_total)
+                    .collect()
             });
             PartialDecryptionOutput::Chunk {
                 draft,
                 chunk,
-                progress: Progress::Summed(sums.collect()),
+                progress: Progress::Summed(totals),
             }
         });
     }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tally_crypto::bid::Decoder;
-use tally_crypto::threshold::{PublicKeySet, WeightedTotals};
+use tally_crypto::threshold::{PublicKeySet, WeightSeed, WeightedTotals};
 use tally_protocol::ClosedSet;
 
-use super::partial::DraftId;
+use super::partial::TotalsId;
 use super::{DecryptionOutput, PartialDecryption};
 use crate::context::Context;
 
@@ -21,7 +21,7 @@ pub(crate) enum PreparationOutput {
 #[derive(Default)]
 pub(super) struct Preparation {
     /// The draft, and the secret from which its weights are derived.
-    draft: Option<(DraftId, [u8; 32])>,
+    draft: Option<(TotalsId, [u8; 32])>,
     /// By chunk. It is `None` while the job runs.
     weighted_totals: BTreeMap<usize, Option<Arc<WeightedTotals>>>,
     has_started_table: bool,
@@ -31,7 +31,7 @@ pub(super) struct Preparation {
 impl Preparation {
     /// Drops the work on any draft but the current one of `partial`.
     pub fn discard_stale_totals(&mut self, partial: &PartialDecryption) {
-        let is_stale = |(id, _): &mut (DraftId, _)| Some(*id) != partial.get_draft_id();
+        let is_stale = |(id, _): &mut (TotalsId, _)| Some(*id) != partial.get_totals_id();
         if self.draft.take_if(is_stale).is_some() {
             self.weighted_totals.clear();
         }
@@ -55,14 +55,9 @@ impl Preparation {
         partial: &PartialDecryption,
         idle_worker_count: usize,
     ) {
-        let (Some(set), Some(id)) = (partial.draft_set(), partial.get_draft_id()) else {
+        let Some(set) = partial.draft_set() else {
             return;
         };
-        let (_, weight_seed) = *self.draft.get_or_insert_with(|| {
-            let mut seed = [0; 32];
-            context.rng.fill_bytes(&mut seed);
-            (id, seed)
-        });
         // A combiner needs the table before any node needs the weighted totals.
         if self.running_job_count < idle_worker_count
             && !std::mem::replace(&mut self.has_started_table, true)
@@ -74,15 +69,28 @@ impl Preparation {
             });
             self.running_job_count += 1;
         }
+        let Some(id) = partial.get_totals_id() else {
+            return;
+        };
+        let (_, weight_seed) = *self.draft.get_or_insert_with(|| {
+            let mut seed = [0; 32];
+            context.rng.fill_bytes(&mut seed);
+            (id, seed)
+        });
         for index in 0..set.chunks.len() {
             if self.running_job_count < idle_worker_count
                 && !self.weighted_totals.contains_key(&index)
-                && let Some(totals) = partial.get_draft_totals(index)
+                && let Some(totals) = partial.get_totals(index)
             {
-                let (set, key_set) = (set.clone(), key_set.clone());
+                let key_set = key_set.clone();
                 context.run_job("weigh_totals", move |_, _| {
-                    let context = set.get_share_context(index as u32);
-                    let totals = WeightedTotals::new(&key_set, &context, &totals, &weight_seed);
+                    let totals = WeightedTotals::new(
+                        &key_set,
+                        &totals.get_share_context(),
+                        &totals.encoded,
+                        &totals.sum_elements(),
+                        &WeightSeed::Secret(weight_seed),
+                    );
                     let output =
                         PreparationOutput::Weighted(weight_seed, index, totals.map(Arc::new));
                     DecryptionOutput::Preparation(output)

@@ -1,7 +1,9 @@
 //! What a job needs of the bids that a shard has accepted so far.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use tally_crypto::PointBatch;
+use tally_crypto::bid::LaneTotal;
 use tally_protocol::{ClosedSet, LaneIndex, ShardSet, VerifiedRound};
 
 use super::closed_set::{CiphertextDigests, HashedPrefix, build_shard_set, extend_prefix};
@@ -16,6 +18,8 @@ pub(crate) struct AcceptedBids {
     pub(super) bid_count: usize,
     pub(super) digests: CiphertextDigests,
     pub(super) totals: Arc<Totals>,
+    /// The total of each lane when it was first summed.
+    pub(super) summed_totals: Vec<OnceLock<Arc<LaneTotal>>>,
 }
 
 impl AcceptedBids {
@@ -38,12 +42,25 @@ impl AcceptedSet for AcceptedBids {
         )
     }
 
-    fn sum_lane(
+    fn sum_bases(
         &self,
-        _: &VerifiedRound,
-        lane: LaneIndex,
+        round: &VerifiedRound,
+        lanes: &[LaneIndex],
         source: &dyn BatchSource,
-    ) -> Result<Vec<u8>, TotalError> {
-        self.totals.reconcile(lane, source)
+    ) -> Result<PointBatch, TotalError> {
+        let mut bases = round.encryption_key().get_backend().create_identities(0);
+        for lane in lanes {
+            let total = self.totals.reconcile(*lane, source)?;
+            bases.append(&(self.summed_totals[lane.0 as usize].get_or_init(|| total)).get_base());
+        }
+        Ok(bases)
+    }
+
+    fn sum_elements(&self, round: &VerifiedRound, lanes: &[LaneIndex]) -> PointBatch {
+        let get_elements = |lane: &LaneIndex| {
+            let total = self.summed_totals[lane.0 as usize].get();
+            total.expect("the bases are summed first").get_elements()
+        };
+        (round.encryption_key().get_backend()).concatenate(lanes.iter().map(get_elements))
     }
 }

@@ -301,6 +301,7 @@ impl Execution {
             bid_count: self.outcomes.bids.count(),
             digests: self.ciphertexts.clone(),
             totals: verifier.totals.clone(),
+            summed_totals: vec![Default::default(); verifier.totals.lane_count()],
         })
     }
 

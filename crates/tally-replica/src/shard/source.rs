@@ -17,6 +17,10 @@ impl ShardSource for Shard {
         self.execution.outcomes.bids.count()
     }
 
+    fn get_element_version(&self) -> Option<usize> {
+        Some(0)
+    }
+
     fn poll_settled(&self, context: &mut Context) -> bool {
         self.execution.poll_settled(context)
     }

@@ -1,89 +1,133 @@
 //! The summary of a shard's bids, and the sum of all shards'.
 //!
-//! Part 0 is the [`ShardSet`]. Each further part has the encoded totals of [`LANES_PER_PART`] consecutive
-//! lanes of the manifest, whatever their number of bids: `min_bids` and withdrawals apply to the sum.
+//! Its *head* is the [`ShardSet`] and a part with the `R` of each lane's total. Decryption shares need no
+//! more, so a draft of the head alone precedes the whole summary, which is 40 times as large. Each further part
+//! has the other points of [`LANES_PER_PART`] consecutive lanes. Every lane of the manifest has a total,
+//! whatever its number of bids: `min_bids` and withdrawals apply to the sum.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use tally_crypto::bid::LaneTotal;
+use tally_crypto::{PointBatch, PointBytes};
 use tally_protocol::encoding::{decode, encode};
-use tally_protocol::{ClosedSet, ItemKind, LaneIndex, ShardSet, VerifiedRound};
+use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, ShardSet, VerifiedRound};
 
 use super::{AcceptedSet, Summary};
 use crate::BatchSource;
 use crate::execution::{AcceptedBids, HashedPrefix, TotalError};
 
-/// A part has at most 1.1 MB, and a summary at most 392 parts.
+const HEAD_PART_COUNT: usize = 2;
+/// A part has at most 1.1 MB, and a summary at most 393 parts.
 const LANES_PER_PART: usize = 128;
+
+/// Returns what identifies the head of `summary`.
+pub(super) fn get_head_digests(summary: &Summary) -> Option<&[Digest]> {
+    summary.part_digests().get(..HEAD_PART_COUNT)
+}
+
+/// Returns whether `summary` is more than a head.
+pub(super) fn has_elements(summary: &Summary) -> bool {
+    summary.parts().len() > HEAD_PART_COUNT
+}
 
 fn decode_set(summary: &Summary) -> Option<ShardSet> {
     decode(summary.parts().first()?).ok()
 }
 
-/// Returns the total of `lane` in `summary`, whose totals have `size` bytes each.
-fn get_total(summary: &Summary, lane: LaneIndex, size: usize) -> Option<&[u8]> {
-    let index = lane.0 as usize;
-    let part = summary.parts().get(1 + index / LANES_PER_PART)?;
-    part.chunks_exact(size).nth(index % LANES_PER_PART)
+fn get_base(summary: &Summary, lane: LaneIndex) -> Option<&[PointBytes]> {
+    let bases = summary.parts().get(1)?.as_chunks().0;
+    bases.get(lane.0 as usize).map(std::slice::from_ref)
 }
 
-/// Summarizes `bids`. `draft` is this shard's summary of fewer bids, which supplies the totals of the
-/// lanes that have accepted none since.
-pub(crate) fn summarize_bids(
+fn get_elements(summary: &Summary, lane: LaneIndex, element_count: usize) -> Option<&[PointBytes]> {
+    let index = lane.0 as usize;
+    let part = (summary.parts()).get(HEAD_PART_COUNT + index / LANES_PER_PART)?;
+    (part.as_chunks().0.chunks_exact(element_count)).nth(index % LANES_PER_PART)
+}
+
+/// Calls `encode_part` for every [`LANES_PER_PART`] lanes, on the current Rayon pool.
+fn encode_parts(
+    round: &VerifiedRound,
+    encode_part: impl Fn(&[LaneIndex]) -> Result<Vec<PointBytes>, TotalError> + Send + Sync,
+) -> Result<Vec<Vec<PointBytes>>, TotalError> {
+    let lanes = Vec::from_iter((0..round.manifest().lanes.len() as u32).map(LaneIndex));
+    // Every part is encoded, so that the error does not depend on the order of the threads.
+    let parts: Vec<_> = lanes.par_chunks(LANES_PER_PART).map(encode_part).collect();
+    parts.into_iter().collect()
+}
+
+/// Returns the head of the summary of `bids`.
+pub(crate) fn summarize_bases(
     round: &VerifiedRound,
     bids: &AcceptedBids,
     prefix: &HashedPrefix,
+    source: &dyn BatchSource,
+) -> Result<Summary, TotalError> {
+    let encode_bases = |lanes: &[_]| Ok(bids.sum_bases(round, lanes, source)?.compress());
+    let (set, bases) = rayon::join(
+        || encode(&bids.build_shard_set(round, prefix)),
+        || encode_parts(round, encode_bases),
+    );
+    let parts = vec![set.into(), bases?.concat().into_flattened().into()];
+    Ok(Summary::new(ItemKind::Bid, parts))
+}
+
+/// Returns the whole summary of `bids`, which have `head`. `draft` is this shard's summary of fewer bids,
+/// which supplies the elements of the lanes that have accepted none since.
+pub(crate) fn summarize_elements(
+    round: &VerifiedRound,
+    bids: &AcceptedBids,
+    head: &Summary,
     draft: Option<&Summary>,
     source: &dyn BatchSource,
 ) -> Result<Summary, TotalError> {
-    let (set, size) = (
-        bids.build_shard_set(round, prefix),
-        round.layout().ciphertext_size(),
-    );
-    let draft = draft.and_then(|draft| Some((draft, decode_set(draft)?)));
-    let find_unchanged_total = |lane| {
-        let (draft, draft_set) = draft.as_ref()?;
-        get_total(draft, lane, size)
+    let element_count = round.layout().element_count();
+    let draft = draft.and_then(|draft| Some((draft, decode_set(draft)?, decode_set(head)?)));
+    let find_unchanged_elements = |lane| {
+        let (draft, draft_set, set) = draft.as_ref()?;
+        get_elements(draft, lane, element_count)
             .filter(|_| draft_set.get_bid_count(lane) == set.get_bid_count(lane))
     };
-    let encode_part = |lanes: &[LaneIndex]| {
-        let mut part = Vec::with_capacity(lanes.len() * size);
-        for &lane in lanes {
-            match find_unchanged_total(lane) {
-                Some(total) => part.extend_from_slice(total),
-                None => part.extend(bids.sum_lane(round, lane, source)?),
-            }
-        }
-        Ok(Bytes::from(part))
+    let encode_elements = |lanes: &[LaneIndex]| {
+        let is_changed = |lane: &LaneIndex| find_unchanged_elements(*lane).is_none();
+        let changed_lanes = Vec::from_iter(lanes.iter().copied().filter(is_changed));
+        bids.sum_bases(round, &changed_lanes, source)?;
+        let changed = bids.sum_elements(round, &changed_lanes).compress();
+        let mut changed = changed.chunks(element_count);
+        let select = |lane: &LaneIndex| find_unchanged_elements(*lane).or_else(|| changed.next());
+        Ok(Vec::from_iter(lanes.iter().filter_map(select)).concat())
     };
-    let lanes = Vec::from_iter((0..round.manifest().lanes.len() as u32).map(LaneIndex));
-    // Every part is encoded, so that the error does not depend on the order of the threads.
-    let totals: Vec<_> = lanes.par_chunks(LANES_PER_PART).map(encode_part).collect();
-    let parts = std::iter::once(Ok(encode(&set).into())).chain(totals);
-    Ok(Summary::new(
-        ItemKind::Bid,
-        parts.collect::<Result<_, _>>()?,
-    ))
+    let elements = encode_parts(round, encode_elements)?.into_iter();
+    let elements = elements.map(|part| Bytes::from(part.into_flattened()));
+    let parts = head.parts().iter().cloned().chain(elements);
+    Ok(Summary::new(ItemKind::Bid, parts.collect()))
 }
 
 /// One summary of bids for each shard, in order. An uncertified one may hold any bytes.
 pub(super) struct MergedBids(pub Vec<Arc<Summary>>);
 
 impl MergedBids {
-    fn add_totals(&self, round: &VerifiedRound, lane: LaneIndex) -> Option<Vec<u8>> {
-        let (layout, backend) = (round.layout(), round.encryption_key().get_backend());
-        let totals = (self.0.iter()).map(|part| get_total(part, lane, layout.ciphertext_size()));
-        let mut totals = totals.collect::<Option<Vec<_>>>()?;
-        // The identity is encoded as zeros.
-        totals.retain(|total| total.iter().any(|byte| *byte != 0));
-        if let [total] = totals[..] {
-            return Some(total.to_vec());
-        }
-        let mut sum = LaneTotal::with_backend(layout, backend);
-        (totals.into_iter()).try_for_each(|total| sum.add_encoded(total).ok())?;
-        Some(sum.to_bytes())
+    /// Adds up the `count` points that `get_points` finds for each of `lanes` in each summary. A missing or
+    /// invalid point counts as the identity, whose encoding is zeros.
+    fn add_points(
+        &self,
+        round: &VerifiedRound,
+        lanes: &[LaneIndex],
+        count: usize,
+        get_points: impl Fn(&Summary, LaneIndex) -> Option<&[PointBytes]>,
+    ) -> PointBatch {
+        let (backend, zeros) = (round.encryption_key().get_backend(), vec![[0; 32]; count]);
+        let decompress = |summary: &Arc<Summary>| {
+            let get_points = |lane: &LaneIndex| get_points(summary, *lane).unwrap_or(&zeros);
+            let encodings = Vec::from_iter(lanes.iter().map(get_points)).concat();
+            backend.decompress_each(&encodings).0
+        };
+        let add = |mut sum: PointBatch, points: PointBatch| {
+            sum.add_each(&points);
+            sum
+        };
+        (self.0.iter().map(decompress).reduce(add)).expect("a round has a shard")
     }
 }
 
@@ -93,12 +137,19 @@ impl AcceptedSet for MergedBids {
         ClosedSet::merge(round, &sets.collect::<Option<Vec<_>>>()?)
     }
 
-    fn sum_lane(
+    fn sum_bases(
         &self,
         round: &VerifiedRound,
-        lane: LaneIndex,
+        lanes: &[LaneIndex],
         _: &dyn BatchSource,
-    ) -> Result<Vec<u8>, TotalError> {
-        Ok(self.add_totals(round, lane).unwrap_or_default())
+    ) -> Result<PointBatch, TotalError> {
+        Ok(self.add_points(round, lanes, 1, get_base))
+    }
+
+    fn sum_elements(&self, round: &VerifiedRound, lanes: &[LaneIndex]) -> PointBatch {
+        let count = round.layout().element_count();
+        self.add_points(round, lanes, count, |summary, lane| {
+            get_elements(summary, lane, count)
+        })
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tally_protocol::{Claim, ItemKind, ShardIndex};
 
-use super::bids::MergedBids;
+use super::bids::{MergedBids, get_head_digests, has_elements};
 use super::claims::decode_claims;
 use super::{AcceptedSet, ReadClaims, ShardSource, Summary};
 use crate::AcceptedItems;
@@ -25,6 +25,7 @@ struct Slot {
 pub(crate) struct ShardSummaries {
     slots: Vec<Slot>,
     bid_version: usize,
+    element_version: usize,
 }
 
 impl ShardSummaries {
@@ -32,6 +33,7 @@ impl ShardSummaries {
         Self {
             slots: vec![Slot::default(); shard_count.get().into()],
             bid_version: 0,
+            element_version: 0,
         }
     }
 
@@ -51,7 +53,10 @@ impl ShardSummaries {
     fn replace_bids(&mut self, shard: ShardIndex, bids: Option<Arc<Summary>>, is_certified: bool) {
         let slot = &mut self.slots[usize::from(shard.0)];
         if !slot.are_bids_certified {
-            self.bid_version += usize::from(slot.bids != bids);
+            let [old_head, head] =
+                [&slot.bids, &bids].map(|summary| summary.as_deref().map(get_head_digests));
+            self.bid_version += usize::from(old_head != head);
+            self.element_version += usize::from(slot.bids != bids);
             (slot.bids, slot.are_bids_certified) = (bids, is_certified);
         }
     }
@@ -60,6 +65,11 @@ impl ShardSummaries {
 impl ShardSource for ShardSummaries {
     fn get_bid_version(&self) -> usize {
         self.bid_version
+    }
+
+    fn get_element_version(&self) -> Option<usize> {
+        let is_whole = |slot: &Slot| slot.bids.as_deref().is_some_and(has_elements);
+        (self.slots.iter().all(is_whole)).then_some(self.element_version)
     }
 
     /// A shard drafts its summary only once its bids have settled.

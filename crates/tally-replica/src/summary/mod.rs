@@ -30,7 +30,10 @@ pub(crate) use self::merged::ShardSummaries;
 pub(crate) use self::source::{AcceptedSet, ReadClaims, ShardSource};
 pub(crate) use self::summarizer::{Summarizer, SummaryOutput};
 #[cfg(test)]
-pub(crate) use self::{bids::summarize_bids, claims::summarize_claims};
+pub(crate) use self::{
+    bids::{summarize_bases, summarize_elements},
+    claims::summarize_claims,
+};
 
 /// One shard's accepted items of one kind, reduced to what decryption or the checkpoint needs.
 #[derive(Clone, Debug)]

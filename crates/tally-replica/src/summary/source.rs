@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use tally_crypto::PointBatch;
 use tally_protocol::{Claim, ClosedSet, ItemKind, LaneIndex, VerifiedRound};
 
 use super::claims::ClaimPart;
@@ -10,18 +11,23 @@ use crate::context::Context;
 use crate::execution::TotalError;
 use crate::{AcceptedItems, BatchId, BatchSource};
 
-/// The accepted bids of the whole round. Both methods belong in a job.
+/// The accepted bids of the whole round. Every method belongs in a job.
 pub(crate) trait AcceptedSet: Send + Sync {
     /// Returns the set without withdrawn lanes, or `None` if an uncertified summary is malformed.
     fn build_set(&self, round: &VerifiedRound) -> Option<ClosedSet>;
 
-    /// Returns the encoded total of `lane`. It is meaningless if an uncertified summary is malformed.
-    fn sum_lane(
+    /// Returns the `R` of the total of each of `lanes`. They are meaningless if an uncertified summary is
+    /// malformed.
+    fn sum_bases(
         &self,
         round: &VerifiedRound,
-        lane: LaneIndex,
+        lanes: &[LaneIndex],
         source: &dyn BatchSource,
-    ) -> Result<Vec<u8>, TotalError>;
+    ) -> Result<PointBatch, TotalError>;
+
+    /// Returns the other points of those totals, lane by lane. [`Self::sum_bases`] must have succeeded for
+    /// `lanes`, and there must have been a [`ShardSource::get_element_version`].
+    fn sum_elements(&self, round: &VerifiedRound, lanes: &[LaneIndex]) -> PointBatch;
 }
 
 /// Reads the declarations of the whole round in a job. It fails with the id of an unreadable batch.
@@ -30,8 +36,11 @@ pub(crate) type ReadClaims =
 
 /// What decryption and the checkpoint ask the shards for.
 pub(crate) trait ShardSource {
-    /// Returns a number that changes whenever [`Self::get_accepted_set`] does.
+    /// Returns a number that changes whenever the set or the bases of [`Self::get_accepted_set`] do.
     fn get_bid_version(&self) -> usize;
+
+    /// Returns a number that changes whenever only its elements do, unless a shard has not sent them yet.
+    fn get_element_version(&self) -> Option<usize>;
 
     /// Returns whether the accepted bids are unlikely to change, so that a draft of the shares is useful.
     fn poll_settled(&self, context: &mut Context) -> bool;

@@ -10,7 +10,7 @@ use tally_protocol::{
     Certificate, Checkpoint, ItemKind, LaneIndex, ShardIndex, Timestamp, VerifiedRound,
 };
 
-use super::bids::summarize_bids;
+use super::bids::{has_elements, summarize_bases, summarize_elements};
 use super::claims::summarize_claims;
 use super::{Summary, SummaryStatement};
 use crate::checkpoint::{LINGER_TIMEOUT, PLANNING_TIMEOUT};
@@ -25,7 +25,7 @@ const HASHING_INTERVAL: usize = 8;
 
 pub(crate) enum SummaryOutput {
     Prefix(HashedPrefix),
-    /// The number of accepted bids when the job started, and their summary.
+    /// The number of accepted bids when the job started, and their summary or its head.
     Bids(usize, Result<Summary, TotalError>),
     /// The final plan and the summary, or an unreadable batch.
     Claims(Result<(Arc<ArchivePlan>, Summary), BatchId>),
@@ -33,8 +33,10 @@ pub(crate) enum SummaryOutput {
 
 #[derive(Default)]
 pub(crate) struct Summarizer {
-    /// The latest summary of bids, with their number. Bids are only ever added, so that identifies them.
+    /// The latest summary of bids or its head, with their number. Bids are only ever added, so that identifies them.
     bids: Option<(usize, Arc<Summary>)>,
+    /// The latest whole one.
+    whole_bids: Option<Arc<Summary>>,
     prefix: HashedPrefix,
     claims: Option<Arc<Summary>>,
     is_running: bool,
@@ -56,7 +58,7 @@ impl Summarizer {
         }
     }
 
-    /// Returns the summary of the items accepted so far. That of the bids may be a draft.
+    /// Returns the summary of the items accepted so far. That of the bids may be a draft, or only its head.
     pub fn get_summary(&self, execution: &Execution, kind: ItemKind) -> Option<Arc<Summary>> {
         match kind {
             ItemKind::Bid => {
@@ -74,8 +76,11 @@ impl Summarizer {
         execution: &Execution,
         kind: ItemKind,
     ) -> Option<Arc<Summary>> {
-        let is_stored = kind == ItemKind::Bid || context.is_synced(self.plan_ticket);
-        (self.get_summary(execution, kind)).filter(|_| is_stored && execution.is_complete(kind))
+        let summary = (self.get_summary(execution, kind)).filter(|_| execution.is_complete(kind));
+        summary.filter(|summary| match kind {
+            ItemKind::Bid => has_elements(summary),
+            ItemKind::Claim => context.is_synced(self.plan_ticket),
+        })
     }
 
     /// Starts the job for the next summary of `shard`, and stores the plan once there is a result.
@@ -100,6 +105,9 @@ impl Summarizer {
         }
         self.is_running = match self.get_summary(execution, ItemKind::Bid) {
             None => self.start_bid_job(context, execution, round, close_time),
+            Some(head) if !has_elements(&head) => {
+                self.start_element_job(context, execution, round, head)
+            }
             Some(_) => self.claims.is_none() && self.start_claim_job(context, execution),
         };
     }
@@ -122,16 +130,33 @@ impl Summarizer {
             return false;
         };
         let (round, prefix) = (round.clone(), prefix.clone());
-        let draft = self.bids.as_ref().map(|(_, summary)| summary.clone());
         match is_due {
-            true => context.run_job("summarize_bids", move |source, _| {
-                let summary = summarize_bids(&round, &bids, &prefix, draft.as_deref(), source);
-                SummaryOutput::Bids(bid_count, summary)
+            true => context.run_job("summarize_bases", move |source, _| {
+                SummaryOutput::Bids(bid_count, summarize_bases(&round, &bids, &prefix, source))
             }),
             false => context.run_job("hash_ciphertexts", move |_, _| {
                 SummaryOutput::Prefix(bids.extend_prefix(&prefix))
             }),
         }
+        true
+    }
+
+    fn start_element_job(
+        &self,
+        context: &mut Context,
+        execution: &Execution,
+        round: &Arc<VerifiedRound>,
+        head: Arc<Summary>,
+    ) -> bool {
+        let Some(bids) = execution.get_accepted_bids() else {
+            return false;
+        };
+        let bid_count = execution.outcomes.bids.count();
+        let (round, draft) = (round.clone(), self.whole_bids.clone());
+        context.run_job("summarize_elements", move |source, _| {
+            let summary = summarize_elements(&round, &bids, &head, draft.as_deref(), source);
+            SummaryOutput::Bids(bid_count, summary)
+        });
         true
     }
 
@@ -168,7 +193,11 @@ impl Summarizer {
         match output {
             SummaryOutput::Prefix(prefix) => self.prefix = prefix,
             SummaryOutput::Bids(bid_count, Ok(summary)) => {
-                self.bids = Some((bid_count, summary.into()))
+                let summary = Arc::new(summary);
+                if has_elements(&summary) {
+                    self.whole_bids = Some(summary.clone());
+                }
+                self.bids = Some((bid_count, summary));
             }
             SummaryOutput::Bids(_, Err(TotalError::Unreadable(id))) => return Err(id),
             // A bid that is accepted during the job can fail the check of a correct total.

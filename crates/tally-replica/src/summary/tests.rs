@@ -69,15 +69,17 @@ fn create_bid(round: &VerifiedRound, shard: ShardIndex, lane: u32) -> Vec<u8> {
 fn create_summary(round: &VerifiedRound, shard: ShardIndex, lanes: &[u32]) -> Arc<Summary> {
     let size = round.layout().ciphertext_size();
     let mut builder = ClosedSetBuilder::new(LANE_COUNT as usize);
-    let mut totals = vec![0; LANE_COUNT as usize * size];
+    let mut totals = vec![vec![0; size]; LANE_COUNT as usize];
     builder.select_shard(shard);
     for &lane in lanes {
         builder.add_bid(LaneIndex(lane), &ItemId([shard.0; 32]));
         let bid = create_bid(round, shard, lane);
-        totals[lane as usize * size..][..size].copy_from_slice(&bid[..size]);
+        totals[lane as usize].copy_from_slice(&bid[..size]);
     }
     let mut parts = vec![encode(&builder.build_shard_set(round, shard)).into()];
-    parts.extend(totals.chunks(128 * size).map(Bytes::copy_from_slice));
+    let (bases, elements): (Vec<_>, Vec<_>) = totals.iter().map(|total| total.split_at(32)).unzip();
+    parts.push(bases.concat().into());
+    parts.extend(elements.chunks(128).map(|lanes| lanes.concat().into()));
     Summary::new(ItemKind::Bid, parts).into()
 }
 
@@ -103,13 +105,18 @@ fn min_bids_and_withdrawals_apply_to_the_sum_of_the_shards() {
         for shard in shards {
             (expected.add_encoded(&create_bid(&round, *shard, lane))).unwrap();
         }
-        let actual = merged.sum_lane(&round, LaneIndex(lane), &());
-        assert_eq!(actual, Ok(expected.to_bytes()), "lane {lane}");
+        let mut actual = merged.sum_bases(&round, &[LaneIndex(lane)], &()).unwrap();
+        actual.append(&merged.sum_elements(&round, &[LaneIndex(lane)]));
+        assert_eq!(
+            actual.compress().into_flattened(),
+            expected.to_bytes(),
+            "lane {lane}"
+        );
     }
 }
 
 #[test]
-fn malformed_draft_gives_no_set_or_no_total() {
+fn malformed_draft_gives_no_set_or_adds_nothing_to_a_total() {
     let round = create_round();
     let honest = create_summary(&round, SHARDS[0], &[129]);
     let merge_forgery = |forge: fn(&mut Vec<Bytes>)| {
@@ -121,14 +128,36 @@ fn malformed_draft_gives_no_set_or_no_total() {
     let short_set = merge_forgery(|parts| parts[0].truncate(40));
     assert_eq!(short_set.build_set(&round), None);
     let forgeries: [fn(&mut Vec<Bytes>); 3] = [
-        |parts| parts.truncate(2),
-        |parts| parts[2].truncate(1),
-        |parts| parts[2] = vec![0xff; parts[2].len()].into(),
+        |parts| parts.truncate(1),
+        |parts| parts[1..].iter_mut().for_each(|part| part.truncate(1)),
+        |parts| (parts[1..].iter_mut()).for_each(|part| *part = vec![0xff; part.len()].into()),
     ];
     for forge in forgeries {
-        let total = merge_forgery(forge).sum_lane(&round, LaneIndex(129), &());
-        assert_eq!(total, Ok(Vec::new()));
+        let (merged, lanes) = (merge_forgery(forge), [LaneIndex(129)]);
+        let mut total = merged.sum_bases(&round, &lanes, &()).unwrap();
+        total.append(&merged.sum_elements(&round, &lanes));
+        assert!(create_bid(&round, SHARDS[0], 129).starts_with(total.compress().as_flattened()));
     }
+}
+
+#[test]
+fn elements_follow_the_head_and_change_only_their_own_version() {
+    let (round, mut merged) = (create_round(), ShardSummaries::new(SHARD_COUNT));
+    let [first, second] = SHARDS.map(|shard| create_summary(&round, shard, &[0]));
+    let create_draft = |elements: &[Bytes]| {
+        let parts = [&second.parts()[..2], elements].concat();
+        Some(Arc::new(Summary::new(ItemKind::Bid, parts)))
+    };
+    merged.set_draft(SHARDS[0], Some(first.clone()));
+    merged.set_draft(SHARDS[1], create_draft(&[]));
+    let bid_version = merged.get_bid_version();
+    assert_eq!(merged.get_element_version(), None);
+
+    merged.set_draft(SHARDS[1], create_draft(&first.parts()[2..]));
+    let forged_version = merged.get_element_version().unwrap();
+    merged.set_certified(SHARDS[1], second);
+    assert_ne!(merged.get_element_version().unwrap(), forged_version);
+    assert_eq!(merged.get_bid_version(), bid_version);
 }
 
 #[test]

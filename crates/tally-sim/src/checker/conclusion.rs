@@ -72,7 +72,7 @@ impl RoundRecord {
             }
             EncodedTotal {
                 bid_count: round.manifest().count_units(lane, bid_count),
-                ciphertext: total.to_bytes(),
+                ciphertext: total.get_base().compress().into_flattened(),
             }
         };
         lanes

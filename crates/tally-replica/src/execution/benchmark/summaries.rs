@@ -3,8 +3,8 @@
 use tally_crypto::Backend;
 use tally_crypto::bid::{BidLayout, CollisionSearch, Decoder};
 use tally_crypto::threshold::{
-    Dealing, DkgParameters, EncodedTotal, KeyShare, PublicKeySet, TransportSecret, WeightedTotals,
-    create_dealing, create_decryption_shares, open_dealings,
+    Dealing, DkgParameters, EncodedTotal, KeyShare, PublicKeySet, TransportSecret, WeightSeed,
+    WeightedTotals, create_dealing, create_decryption_shares, open_dealings,
 };
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{ClosedSet, RoundEvents, ShardIndex, sum_bid_ids};
@@ -12,7 +12,8 @@ use tally_protocol::{ClosedSet, RoundEvents, ShardIndex, sum_bid_ids};
 use super::*;
 use crate::decryption::clear_lanes;
 use crate::summary::{
-    ClaimPart, ShardSource, ShardSummaries, merge_declarations, summarize_bids, summarize_claims,
+    ClaimPart, ShardSource, ShardSummaries, merge_declarations, summarize_bases, summarize_claims,
+    summarize_elements,
 };
 use crate::{ArchivePlan, Summary};
 
@@ -70,21 +71,29 @@ fn measure_bid_summaries() {
     let hash_ciphertexts = || bids.extend_prefix(&HashedPrefix::default());
     let prefix = time_step("ciphertexts, before the close", hash_ciphertexts);
     time_step("shard set", || bids.build_shard_set(&round, &prefix));
-    let summarize = |draft| summarize_bids(&round, &bids, &prefix, draft, &()).unwrap();
-    let summary = Arc::new(time_step("summary, with the set", || summarize(None)));
-    time_step("summary, from a draft", || summarize(Some(&summary)));
+    let head = time_step("head, with the set", || {
+        summarize_bases(&round, &bids, &prefix, &()).unwrap()
+    });
+    let summarize = |draft| summarize_elements(&round, &bids, &head, draft, &()).unwrap();
+    let summary = Arc::new(time_step("elements", || summarize(None)));
+    time_step("elements, from a draft", || summarize(Some(&summary)));
     print_size("summary of bids", &summary);
 
     let mut summaries = ShardSummaries::new(SHARD_COUNT);
     (round.list_shards()).for_each(|shard| summaries.set_certified(shard, summary.clone()));
     let merged = summaries.get_accepted_set().unwrap();
     let set = time_step("merged set", || merged.build_set(&round).unwrap());
-    let sum_lane = |lane: &LaneIndex| EncodedTotal {
-        ciphertext: merged.sum_lane(&round, *lane, &()).unwrap(),
-        bid_count: set.lanes[lane.0 as usize].bid_count,
+    let encode_total = |base: [u8; 32]| EncodedTotal {
+        ciphertext: base.into(),
+        bid_count: 0,
     };
-    let sum_chunk = |lanes: &Vec<_>| Vec::from_iter(lanes.iter().map(sum_lane));
-    let chunks = time_step("sums", || Vec::from_iter(set.chunks.iter().map(sum_chunk)));
+    let sum_chunk = |lanes: &Vec<_>| {
+        let bases = merged.sum_bases(&round, lanes, &()).unwrap().compress();
+        Vec::from_iter(bases.into_iter().map(encode_total))
+    };
+    let chunks = time_step("sums of bases", || {
+        Vec::from_iter(set.chunks.iter().map(sum_chunk))
+    });
     time_step("shares", || {
         let create =
             |totals: &Vec<_>| create_decryption_shares(&keys, &share, &[0; 32], totals, rng);
@@ -94,10 +103,15 @@ fn measure_bid_summaries() {
             .map(|shares| shares.len())
             .sum::<usize>()
     });
-    time_step("weighted totals", || {
-        let weigh =
-            |totals: &Vec<_>| WeightedTotals::new(&keys, &[0; 32], totals, &[0; 32]).unwrap();
-        Vec::from_iter(chunks.iter().map(weigh))
+    time_step("sums of elements, weighted", || {
+        let weigh = |(totals, lanes): (&Vec<_>, &Vec<_>)| {
+            let (elements, seed) = (
+                merged.sum_elements(&round, lanes),
+                WeightSeed::Secret([0; 32]),
+            );
+            WeightedTotals::new(&keys, &[0; 32], totals, &elements, &seed).unwrap()
+        };
+        Vec::from_iter(chunks.iter().zip(&set.chunks).map(weigh))
     });
 }
 

@@ -47,26 +47,30 @@ fn get_checksum(id: &ItemId) -> Checksum {
 /// A sum of ciphertexts. Whatever changes `total` changes `checksum` by the same bid.
 #[derive(Clone)]
 struct Sum {
-    total: LaneTotal,
+    /// A draft of the shares keeps the total as it was.
+    total: Arc<LaneTotal>,
     checksum: Checksum,
 }
 
 impl Sum {
     fn add_verified(&mut self, id: &ItemId, verified: &VerifiedBids, indices: Range<usize>) {
-        indices.for_each(|index| self.total.add_verified(verified, index));
+        let total = Arc::make_mut(&mut self.total);
+        indices.for_each(|index| total.add_verified(verified, index));
         self.checksum += get_checksum(id);
     }
 
     fn add_stored(&mut self, location: &Location, source: &dyn BatchSource) -> Option<()> {
         let (id, bytes) = location.read_bid(source)?;
-        self.total.add_encoded(&bytes).ok()?;
+        Arc::make_mut(&mut self.total).add_encoded(&bytes).ok()?;
         self.checksum += get_checksum(&id);
         Some(())
     }
 
     fn subtract_stored(&mut self, location: &Location, source: &dyn BatchSource) -> Option<()> {
         let (id, bytes) = location.read_bid(source)?;
-        self.total.subtract_encoded(&bytes).ok()?;
+        Arc::make_mut(&mut self.total)
+            .subtract_encoded(&bytes)
+            .ok()?;
         self.checksum -= get_checksum(&id);
         Some(())
     }
@@ -173,7 +177,7 @@ impl Totals {
     pub(super) fn new(key: &EncryptionKey, lane_count: usize) -> Self {
         Self {
             empty_sum: Sum {
-                total: LaneTotal::with_backend(key.layout(), key.get_backend()),
+                total: LaneTotal::with_backend(key.layout(), key.get_backend()).into(),
                 checksum: Checksum::default(),
             },
             lanes: (0..lane_count).map(|_| Mutex::default()).collect(),
@@ -270,7 +274,7 @@ impl Totals {
         &self,
         lane: LaneIndex,
         source: &dyn BatchSource,
-    ) -> Result<Vec<u8>, TotalError> {
+    ) -> Result<Arc<LaneTotal>, TotalError> {
         self.apply_acceptances(lock(&self.acceptance_guard));
         let Lane {
             sum,
@@ -311,6 +315,6 @@ impl Totals {
         if sum.checksum != lock(&self.expected_checksums)[lane.0 as usize] {
             return Err(TotalError::Mismatch(lane));
         }
-        Ok(sum.total.to_bytes())
+        Ok(sum.total.clone())
     }
 }

@@ -4,6 +4,7 @@
 //! which bids are in each sum, and loading it checks that against the sum's checksum.
 
 use std::num::Wrapping;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{CarrierIndex, ItemId, LaneIndex, Outcome};
@@ -99,7 +100,7 @@ impl SnapshotLoader {
         for (index, stored) in snapshot.lanes.into_iter().enumerate() {
             if let Some((bytes, checksum)) = stored.sum {
                 let mut sum = totals.empty_sum.clone();
-                sum.total.add_cache_bytes(&bytes).ok()?;
+                Arc::make_mut(&mut sum.total).add_cache_bytes(&bytes).ok()?;
                 (sum.checksum, unlisted[index]) = (Wrapping(checksum), Wrapping(checksum));
                 totals.get_lane_mut(index).sum = Some(sum);
             }

@@ -175,7 +175,12 @@ fn any_order_of_guesses_snapshots_and_lost_batches_gives_the_sum_of_the_accepted
                     let unordered = (0..fixture.bids.len()).filter(|_| draw_below(4) > 0);
                     let disk = fixture.create_disk(unordered.chain(accepted.iter().copied()));
                     let expected = fixture.compute_expected(&accepted);
-                    assert_eq!(totals.reconcile(LANE, &disk), Ok(expected), "seed {seed}");
+                    let total = totals.reconcile(LANE, &disk);
+                    assert_eq!(
+                        total.map(|total| total.to_bytes()),
+                        Ok(expected),
+                        "seed {seed}"
+                    );
                 }
                 _ => fixture.verify_bid(&totals, number),
             }
