@@ -9,10 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 use tally_crypto::Backend;
 use tally_protocol::encoding::{DecodeError, decode, decode_versioned, encode, encode_versioned};
-use tally_protocol::{Committee, PublishedResult, ResultError, RoundError, VerifiedRound};
+use tally_protocol::{
+    Committee, ItemKind, PublishedResult, ResultError, RoundError, VerifiedRound,
+};
 
 use super::{ControlReport, KINDS, Part, ShardReport};
 use crate::Summary;
+use crate::summary::{get_max_bid_summary_size, get_max_claim_summary_size};
 
 /// Why bytes are not a valid report.
 #[derive(Debug, thiserror::Error)]
@@ -106,6 +109,15 @@ impl ControlReport {
     /// An upper bound on the size of an encoding.
     pub const MAX_SIZE: usize = 256 << 20;
 
+    /// Bounds the size of one shard's summary of `kind`, once the round or the result allows that.
+    fn get_max_summary_size(&self, kind: ItemKind) -> Option<usize> {
+        let round = self.round()?;
+        Some(match kind {
+            ItemKind::Bid => get_max_bid_summary_size(round),
+            ItemKind::Claim => get_max_claim_summary_size(round, self.result()?),
+        })
+    }
+
     /// Returns the encoding, in pieces to be concatenated. It omits the large parts that `previous` has.
     pub fn encode(&self, previous: Option<&Self>) -> Vec<Bytes> {
         let (previous, mut writer) = (previous.cloned().unwrap_or_default(), Writer::default());
@@ -163,8 +175,24 @@ impl ControlReport {
 }
 
 impl ShardReport {
-    /// The longest encoding that a link has to carry.
-    pub const MAX_SIZE: usize = u32::MAX as usize;
+    /// Returns the size of the longest encoding that a coordinator accepts whose report is `control`.
+    pub fn get_max_size(control: &ControlReport) -> usize {
+        /// It covers the certificates, and the length of each part of both summaries.
+        const MAX_FIXED_SIZE: usize = 1 << 20;
+        let sizes = KINDS.map(|kind| control.get_max_summary_size(kind).unwrap_or(0));
+        sizes
+            .into_iter()
+            .fold(MAX_FIXED_SIZE, usize::saturating_add)
+    }
+
+    /// Removes each summary whose size the coordinator with the report `control` cannot bound yet.
+    pub fn omit_early_summaries(&mut self, control: &ControlReport) {
+        for (kind, report) in KINDS.into_iter().zip(&mut self.summaries) {
+            if self.round_id != control.round_id || control.get_max_summary_size(kind).is_none() {
+                report.summary = Part(None);
+            }
+        }
+    }
 
     /// Returns the encoding, in pieces to be concatenated. It omits the large parts that `previous` has.
     pub fn encode(&self, previous: Option<&Self>) -> Vec<Bytes> {

@@ -104,6 +104,42 @@ fn link_carries_a_summary_once_and_refuses_every_truncation() {
 }
 
 #[test]
+fn summary_is_reported_only_once_the_coordinator_can_bound_its_size() {
+    let (harness, _) = Harness::start_voting();
+    let with_result = create_control_report(&harness);
+    let with_round = ControlReport {
+        result: Part(None),
+        ..with_result.clone()
+    };
+    let in_next_round = ControlReport {
+        round_id: RoundId(ROUND.0 + 1),
+        ..with_result.clone()
+    };
+    for (control, expected) in [
+        (ControlReport::default(), [false, false]),
+        (with_round, [true, false]),
+        (with_result, [true, true]),
+        (in_next_round, [false, false]),
+    ] {
+        let create_report = |kind| SummaryReport {
+            summary: wrap(Summary::new(kind, Vec::new())),
+            certificate: Part(None),
+        };
+        let mut report = ShardReport {
+            round_id: ROUND,
+            summaries: KINDS.map(create_report),
+            ..ShardReport::default()
+        };
+        report.omit_early_summaries(&control);
+        assert_eq!(
+            report.summaries.map(|each| each.summary.0.is_some()),
+            expected
+        );
+        assert!(ShardReport::get_max_size(&control) < 2 << 20);
+    }
+}
+
+#[test]
 fn host_creates_a_replica_only_for_a_running_round_with_that_shard() {
     let (harness, _) = Harness::start_voting();
     let (report, end) = (

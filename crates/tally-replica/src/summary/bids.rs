@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use tally_crypto::{PointBatch, PointBytes};
 use tally_protocol::encoding::{decode, encode};
-use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, ShardSet, VerifiedRound};
+use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, LaneSet, ShardSet, VerifiedRound};
 
 use super::{AcceptedSet, Summary};
 use crate::BatchSource;
@@ -20,6 +20,11 @@ use crate::execution::{AcceptedBids, HashedPrefix, TotalError};
 const HEAD_PART_COUNT: usize = 2;
 /// A part has at most 1.1 MB, and a summary at most 393 parts.
 const LANES_PER_PART: usize = 128;
+
+/// Returns the size of a summary's parts, apart from about 4 kB.
+pub(crate) fn get_max_bid_summary_size(round: &VerifiedRound) -> usize {
+    round.manifest().lanes.len() * (size_of::<LaneSet>() + round.layout().ciphertext_size())
+}
 
 /// Returns what identifies the head of `summary`.
 pub(super) fn get_head_digests(summary: &Summary) -> Option<&[Digest]> {

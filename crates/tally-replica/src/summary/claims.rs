@@ -10,7 +10,7 @@ use tally_crypto::bid::award::Ciphertext;
 use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{
     CarrierIndex, DeclarationSummary, Declarations, Digest, ItemId, ItemKind, LaneDeclarations,
-    LaneIndex, PublishedResult, Ranking, VerifiedRound, derive_blinding,
+    LaneIndex, LaneResult, PublishedResult, Ranking, VerifiedRound, derive_blinding,
 };
 
 use super::Summary;
@@ -86,6 +86,17 @@ fn group_lanes(parts: &[ClaimPart], range: Range<u32>) -> Vec<LaneDeclarations> 
         lanes[get_offset(lane)].non_declarers.push(*carrier);
     }
     lanes
+}
+
+/// Bounds the size of a summary's parts, apart from a few bytes each. One shard may have every bid.
+pub(crate) fn get_max_claim_summary_size(round: &VerifiedRound, result: &PublishedResult) -> usize {
+    const BID_SIZE: usize = size_of::<(LaneIndex, CarrierIndex)>();
+    const ANSWER_SIZE: usize = size_of::<(LaneIndex, CarrierIndex, Ciphertext)>();
+    let get_size = |(index, lane): (u32, &LaneResult)| {
+        let unit_count = (round.manifest()).count_units(LaneIndex(index), lane.bids.bid_count);
+        unit_count as usize * (BID_SIZE + ANSWER_SIZE)
+    };
+    (0..).zip(&result.lanes).map(get_size).sum()
 }
 
 /// Summarizes the `parts` of a shard whose plan has `batch_digest`.

@@ -116,6 +116,33 @@ fn min_bids_and_withdrawals_apply_to_the_sum_of_the_shards() {
 }
 
 #[test]
+fn bounds_cover_the_parts_of_both_summaries() {
+    /// The hash of the ciphertexts, and the length of a list.
+    const FIXED_SIZE: usize = 4_096 + 4;
+    let round = create_round();
+    let get_size = |summary: &Summary| summary.parts().iter().map(Bytes::len).sum::<usize>();
+    let size = get_size(&create_summary(&round, SHARDS[0], &[0]));
+    assert_eq!(size, get_max_bid_summary_size(&round) + FIXED_SIZE);
+
+    let result = create_result(&round);
+    let bid_count = result
+        .lanes
+        .iter()
+        .map(|lane| lane.bids.bid_count as usize)
+        .sum();
+    let (lane, carrier) = (LaneIndex(0), CarrierIndex(0));
+    let parts = vec![
+        ClaimPart::Bids(vec![(lane, carrier); bid_count]),
+        ClaimPart::Answers(vec![(lane, carrier, [[0; 32]; 2]); bid_count]),
+    ];
+    let size = get_size(&summarize_claims(create_digest(0), parts));
+    assert!(
+        size.abs_diff(get_max_claim_summary_size(&round, &result)) < 64,
+        "{size}"
+    );
+}
+
+#[test]
 fn malformed_draft_gives_no_set_or_adds_nothing_to_a_total() {
     let round = create_round();
     let honest = create_summary(&round, SHARDS[0], &[129]);

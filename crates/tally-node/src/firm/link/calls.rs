@@ -94,7 +94,7 @@ impl Caller {
         };
         let read_replies = async {
             loop {
-                let (_, mut bytes) = read_frame(&mut reader, MAX_FRAME_SIZE).await?;
+                let (_, mut bytes) = read_frame(&mut reader, || MAX_FRAME_SIZE).await?;
                 if let Some(reply) = pending.lock().remove(&bytes.try_get_u64_le()?) {
                     // The caller may have gone.
                     _ = reply.send(bytes.into());
@@ -117,7 +117,7 @@ pub(super) async fn answer_calls(
     let (sender, mut replies) = mpsc::unbounded_channel::<[Vec<u8>; 2]>();
     let read_requests = async {
         loop {
-            let (kind, mut bytes) = read_frame(&mut reader, MAX_FRAME_SIZE).await?;
+            let (kind, mut bytes) = read_frame(&mut reader, || MAX_FRAME_SIZE).await?;
             let (number, api, sender) = (bytes.try_get_u64_le()?, api.clone(), sender.clone());
             tokio::spawn(async move {
                 let reply = match (kind, bytes.clone().try_get_u64_le()) {

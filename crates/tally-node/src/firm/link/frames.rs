@@ -10,15 +10,16 @@ use crate::transport::{KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
 /// The most memory that is reserved before a frame's bytes have arrived.
 const MAX_INITIAL_CAPACITY: usize = 64 << 20;
 
-/// Returns the kind and the content of the next frame.
+/// Returns the kind and the content of the next frame. `get_max_size` is called when that begins.
 pub(super) async fn read_frame(
     reader: &mut (impl AsyncRead + Unpin),
-    max_size: usize,
+    get_max_size: impl FnOnce() -> usize,
 ) -> Result<(u8, Bytes)> {
     let mut size = 0;
     while size == 0 {
         size = timeout(SILENCE_TIMEOUT, reader.read_u32_le()).await?? as usize;
     }
+    let max_size = get_max_size();
     ensure!(
         size <= max_size,
         "a frame has {size} bytes; the limit is {max_size}"

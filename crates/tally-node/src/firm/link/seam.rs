@@ -107,7 +107,7 @@ pub(super) async fn receive_from_coordinator(
 ) -> Result<Infallible> {
     let (mut previous, backend) = (None::<ControlReport>, firm.config.get_backend()?);
     loop {
-        match read_frame(&mut reader, ControlReport::MAX_SIZE).await? {
+        match read_frame(&mut reader, || ControlReport::MAX_SIZE).await? {
             (REPORT_FRAME, bytes) => {
                 let (committee, size) = (firm.committee.clone(), bytes.len());
                 let decode =
@@ -168,7 +168,9 @@ pub(super) async fn send_to_coordinator(
             }
             _ = reports.changed() => {}
         }
-        for (shard, report) in api.firm.get_shard_reports() {
+        let control = api.firm.get_control_report();
+        for (shard, mut report) in api.firm.get_shard_reports() {
+            report.omit_early_summaries(&control);
             let previous = sent_reports.insert(shard, report.clone());
             if previous.as_ref() != Some(&report) {
                 let mut parts = report.encode(previous.as_ref());
@@ -187,7 +189,8 @@ pub(super) async fn receive_from_machine(
     let mut reports = BTreeMap::<ShardIndex, ShardReport>::new();
     let mut skipped_shards = BTreeSet::new();
     loop {
-        match read_frame(&mut reader, ShardReport::MAX_SIZE).await? {
+        let get_max_size = || ShardReport::get_max_size(&firm.get_control_report());
+        match read_frame(&mut reader, get_max_size).await? {
             (REPORT_FRAME, mut bytes) => {
                 let (shard, size) = (ShardIndex(bytes.try_get_u8()?), bytes.len());
                 let previous = reports.remove(&shard);
