@@ -357,7 +357,7 @@ impl Coordinator {
             && !ledger.is_cancelled()
             && !decryption.is_finished()
         {
-            let (peers, combiners) = (&log.peers, ledger.voiding.first_holders);
+            let (peers, combiners) = (&log.peers, ledger.voiding.combiners);
             let share =
                 (decryption.partial).produce_shares(context, peers, ledger, keys, shard, secrets);
             decryption.decrypt_chunks(context, log, round, keys, combiners, share);

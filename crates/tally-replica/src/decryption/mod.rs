@@ -39,6 +39,7 @@ use tally_protocol::{
 use self::check::{CheckInputs, CheckOutput, Checks};
 use self::combination::{Combination, Combined, Failure};
 use self::exchange::ShareExchange;
+use self::partial::JOBS_PER_WORKER;
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
 use self::plaintexts::Plaintexts;
 use self::preparation::{Preparation, PreparationOutput};
@@ -46,7 +47,7 @@ use self::schedule::{Schedule, get_combiner_timeout, get_primary_combiner};
 pub(crate) use self::search::SearchOutput;
 use self::search::SharedSearch;
 use crate::context::Context;
-use crate::ledger::{Endorsements, FinalKeys};
+use crate::ledger::{Combiners, Endorsements, FinalKeys};
 use crate::log::Log;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
@@ -253,15 +254,15 @@ impl Decryption {
         }
     }
 
-    /// Sends shares, and starts the jobs that decrypt the closed set. `combiners` are the nodes among
-    /// which the primaries rotate, and `share` is the output of [`PartialDecryption::produce_shares`].
+    /// Sends shares, and starts the jobs that decrypt the closed set. `share` is the output of
+    /// [`PartialDecryption::produce_shares`].
     pub fn decrypt_chunks(
         &mut self,
         context: &mut Context,
         log: &mut Log,
         round: &VerifiedRound,
         keys: &FinalKeys,
-        combiners: NodeSet,
+        combiners: Combiners,
         share: Option<Arc<KeyShare>>,
     ) {
         self.preparation.discard_stale_totals(&self.partial);
@@ -279,7 +280,8 @@ impl Decryption {
         };
         if self.partial.closed_set().is_some() {
             self.keys = Some(keys.clone());
-            self.decrypt_closed_set(context, log, &keys, combiners, share);
+            let primaries = combiners.select_primaries(keys.set.chunks.len());
+            self.decrypt_closed_set(context, log, &keys, primaries, share);
         }
         if is_divided(context, &keys.set) && self.seed.is_none() {
             let idle_count = context
@@ -290,7 +292,7 @@ impl Decryption {
                 &keys.key_set,
                 &keys.decoder,
                 &self.partial,
-                idle_count,
+                JOBS_PER_WORKER * idle_count,
             );
         }
     }

@@ -23,6 +23,9 @@ use crate::peers::Peers;
 use crate::summary::{AcceptedSet, ShardSource};
 use crate::{BatchId, BatchSource};
 
+/// The job of a chunk is short, so a worker's next one is queued before the replica's thread has its output.
+pub(super) const JOBS_PER_WORKER: usize = 2;
+
 pub(crate) enum PartialDecryptionOutput {
     /// The empty draft for this [`ShardSource::get_bid_version`], unless a summary is malformed.
     Draft(usize, Option<Draft>),
@@ -233,7 +236,7 @@ impl PartialDecryption {
             }
             if chunk.is_running
                 || chunk.unreadable.is_some()
-                || self.running_job_count >= context.worker_count()
+                || self.running_job_count >= JOBS_PER_WORKER * context.worker_count()
             {
                 continue;
             }

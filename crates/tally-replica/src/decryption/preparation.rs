@@ -46,20 +46,20 @@ impl Preparation {
         self.running_job_count == 0 && self.weighted_totals.len() == set.chunks.len()
     }
 
-    /// Starts jobs until `idle_worker_count` of them run.
+    /// Starts jobs until `max_job_count` of them run or are queued.
     pub fn start_jobs(
         &mut self,
         context: &mut Context,
         key_set: &Arc<PublicKeySet>,
         decoder: &Arc<Decoder>,
         partial: &PartialDecryption,
-        idle_worker_count: usize,
+        max_job_count: usize,
     ) {
         let Some(set) = partial.draft_set() else {
             return;
         };
         // A combiner needs the table before any node needs the weighted totals.
-        if self.running_job_count < idle_worker_count
+        if self.running_job_count < max_job_count
             && !std::mem::replace(&mut self.has_started_table, true)
         {
             let (set, decoder) = (set.clone(), decoder.clone());
@@ -78,7 +78,7 @@ impl Preparation {
             (id, seed)
         });
         for index in 0..set.chunks.len() {
-            if self.running_job_count < idle_worker_count
+            if self.running_job_count < max_job_count
                 && !self.weighted_totals.contains_key(&index)
                 && let Some(totals) = partial.get_totals(index)
             {

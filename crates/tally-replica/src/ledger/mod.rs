@@ -32,6 +32,7 @@ pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
 use self::succession::Successors;
 pub(crate) use self::succession::check_candidate;
+pub(crate) use self::voiding::Combiners;
 use self::voiding::Voiding;
 use crate::ballot::Ballot;
 use crate::context::Context;
@@ -262,7 +263,10 @@ impl Ledger {
             RecordBody::NoKeyShare if self.stage == Stage::BidsClosed => self
                 .voiding
                 .add_shareless(context.committee(), node, position),
-            RecordBody::HoldsShare => self.voiding.add_holder(context.committee(), node, position),
+            RecordBody::HoldsShare => {
+                let is_closed = self.is_closed(ItemKind::Bid);
+                (self.voiding).add_holder(context.committee(), node, position, is_closed)
+            }
             RecordBody::Decrypted => {
                 self.voiding.decrypters.insert(node);
                 self.proposals.withdraw_from_late_voids(node);
