@@ -4,6 +4,7 @@
 //! effect once the clock has returned. A node that hears too few peers has no such correction. It
 //! relies on the [`Floor`], so that a step back of its wall clock reopens no deadline.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -115,6 +116,8 @@ pub(crate) struct Clock {
     floor: Floor,
     /// The value of [`Self::get_ceiling`] when the node last had a weak quorum's readings.
     ceiling: Option<Now>,
+    /// The last result of [`Self::get_corrected_time`] for the present `samples`. One poll asks many times.
+    cached_correction: Cell<Option<(Now, Timestamp)>>,
 }
 
 impl Clock {
@@ -127,6 +130,7 @@ impl Clock {
                 is_corroborated: false,
             },
             ceiling: None,
+            cached_correction: Cell::default(),
         }
     }
 
@@ -171,6 +175,7 @@ impl Clock {
                 sample.narrow_bounds(previous);
             }
             self.samples.insert(peer, sample);
+            self.cached_correction.set(None);
             let mut readings = self.list_readings(now, Sample::get_earliest_reading);
             readings.sort_unstable();
             if let Some(&upper) = readings.get(committee.weak_quorum() - 1) {
@@ -198,9 +203,11 @@ impl Clock {
     }
 
     /// Returns a reading of each peer with a fresh heartbeat, and this node's wall clock.
-    fn list_readings(&self, now: Now, read: fn(&Sample, Now) -> Timestamp) -> Vec<Timestamp> {
-        let readings = self.iterate_fresh(now).map(|sample| read(sample, now));
-        readings.chain([now.wall]).collect()
+    fn list_readings(&self, now: Now, read: impl Fn(&Sample, Now) -> Timestamp) -> Vec<Timestamp> {
+        let mut readings = Vec::with_capacity(self.samples.len() + 1);
+        readings.extend(self.iterate_fresh(now).map(|sample| read(sample, now)));
+        readings.push(now.wall);
+        readings
     }
 
     fn iterate_fresh(&self, now: Now) -> impl Iterator<Item = &Sample> {
@@ -233,8 +240,13 @@ impl Clock {
     /// Returns the wall clock, clamped between the 7th lowest and the 7th highest reading. With
     /// fewer than 7 readings, it is the wall clock.
     pub fn get_corrected_time(&self, committee: &Committee, now: Now) -> Timestamp {
+        if let Some((_, time)) = (self.cached_correction.get()).filter(|(key, _)| *key == now) {
+            return time;
+        }
         let readings = self.list_readings(now, Sample::get_reading);
-        clamp_to_rank(now.wall, readings, committee.weak_quorum())
+        let time = clamp_to_rank(now.wall, readings, committee.weak_quorum());
+        self.cached_correction.set(Some((now, time)));
+        time
     }
 
     /// Returns the later of the corrected time and the floor.

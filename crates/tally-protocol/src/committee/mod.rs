@@ -3,8 +3,8 @@
 mod chain;
 mod succession;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,8 @@ pub struct Committee {
     file: Arc<CommitteeFile>,
     id: Digest,
     cache: Arc<SignatureCache>,
+    /// The caches of the committees from [`Self::replace_keys`] that are in use, by their ids.
+    derived_caches: Arc<Mutex<BTreeMap<Digest, Weak<SignatureCache>>>>,
     predecessor: Option<Arc<Committee>>,
     succession: Option<Arc<Succession>>,
     placement_hints: Option<Arc<Vec<u8>>>,
@@ -131,6 +133,7 @@ impl Committee {
             file: Arc::new(file),
             id,
             cache: Arc::default(),
+            derived_caches: Arc::default(),
             predecessor: None,
             succession: None,
             placement_hints: None,
@@ -152,7 +155,8 @@ impl Committee {
         Self {
             file: Arc::new(file),
             id,
-            cache: Arc::default(),
+            cache: self.share_derived_cache(id),
+            derived_caches: Arc::default(),
             predecessor: None,
             succession: None,
             placement_hints: None,
@@ -171,6 +175,15 @@ impl Committee {
             placement_hints: Some(Arc::new(encoding)),
             ..self
         }
+    }
+
+    /// Returns the cache of the derived committee `id`, so that all copies of a round verify a signature once.
+    fn share_derived_cache(&self, id: Digest) -> Arc<SignatureCache> {
+        let mut caches = (self.derived_caches.lock()).unwrap_or_else(PoisonError::into_inner);
+        caches.retain(|_, cache| cache.strong_count() > 0);
+        let cache = caches.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+        caches.insert(id, Arc::downgrade(&cache));
+        cache
     }
 
     /// This committee's part of the file.
