@@ -4,7 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encoding::hash;
-use tally_protocol::{Certificate, Digest, NodeId, NodeSet, RoundId, Signed, Statement};
+use tally_protocol::{Certificate, Committee, Digest, NodeId, NodeSet, RoundId, Signed, Statement};
 
 use crate::BatchId;
 
@@ -32,9 +32,15 @@ impl Block {
         hash("tally v1 block", self)
     }
 
-    /// Returns the parent of the first block of `round`.
+    /// Returns the parent of the first block of the control log of `round`.
     pub fn get_first_parent(round: RoundId) -> Digest {
         hash("tally v1 first parent", &round)
+    }
+
+    /// Returns the same for the log of a shard with a `committee` of its own. So no block id, and no cache
+    /// that names one, is valid in two logs.
+    pub fn get_first_shard_parent(committee: &Committee) -> Digest {
+        hash("tally v5 first shard parent", committee.id())
     }
 }
 

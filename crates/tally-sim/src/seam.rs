@@ -252,7 +252,26 @@ impl Simulation<'_> {
         if let Some(round) = &round {
             self.hosts[id].disk.store_shard_key(round.id());
         }
+        // The checks count a host without the open round as cut off, so only a fault may keep it from that.
+        require!(
+            Promise::HostContract,
+            round.is_some() || !self.has_report_of_open_round(id),
+            "node {id} does not start the open round of its coordinator"
+        );
         Ok(round)
+    }
+
+    /// Returns whether the coordinator of the host `id` serves the open round, and `id` has its last report.
+    fn has_report_of_open_round(&self, id: HostId) -> bool {
+        let (channel, coordinator) = (
+            &self.seams[&id].control,
+            &self.hosts[HostId::coordinator(id.node)],
+        );
+        let served = (coordinator.replica.as_ref()).and_then(Driver::get_round);
+        let rounds = served.zip(self.checker.find_open_round(id.log));
+        rounds.is_some_and(|(served, open)| served.id() == open.id())
+            && (channel.sent.as_ref())
+                .is_some_and(|(_, last)| channel.received.as_ref() == Some(last))
     }
 
     /// Returns the latest checkpoint that the host `id` of a shard has stored or has from its coordinator.

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tally_protocol::{Certificate, Committee, Digest, NodeId, NodeSet, RoundId};
 
 use super::{Block, Commit, Vote, VoteKind};
+use crate::context::Context;
 
 pub(super) struct Chain {
     round: RoundId,
@@ -31,11 +32,14 @@ pub(super) fn is_valid_commit(
 }
 
 impl Chain {
-    pub fn new(round: RoundId) -> Self {
+    pub fn new(context: &Context) -> Self {
         Self {
-            round,
+            round: context.round,
             blocks: Vec::new(),
-            last_id: Block::get_first_parent(round),
+            last_id: match context.committee().id() == context.round_committee.id() {
+                true => Block::get_first_parent(context.round),
+                false => Block::get_first_shard_parent(context.committee()),
+            },
             certificates: BTreeMap::new(),
             recent_authors: VecDeque::new(),
         }

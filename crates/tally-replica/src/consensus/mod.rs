@@ -71,7 +71,7 @@ impl Consensus {
     ) -> Self {
         let (log, repeated_commits) = Wal::load(votes);
         let mut consensus = Self {
-            chain: Chain::new(context.round),
+            chain: Chain::new(context),
             recovery: Recovery::new(context, log.get_forgotten_height()),
             log,
             catch_up: CatchUp::default(),

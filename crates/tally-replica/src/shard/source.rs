@@ -72,9 +72,11 @@ impl Shard {
         self.summarizer.get_summary(&self.execution, kind)
     }
 
-    /// Returns the summary once this replica may sign it.
+    /// Returns the summary once this replica may sign it. A cancellation does not make a draft final.
     pub fn get_final_summary(&self, context: &Context, kind: ItemKind) -> Option<Arc<Summary>> {
-        (self.summarizer).get_final_summary(context, &self.execution, kind)
+        (self.summarizer)
+            .get_final_summary(context, &self.execution, kind)
+            .filter(|_| !self.ledger.is_cancelled())
     }
 
     /// Takes a verified `certificate` of either kind. A repeated call has no effect.

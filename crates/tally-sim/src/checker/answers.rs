@@ -335,10 +335,14 @@ impl Checker<'_> {
         let model = &record.model;
         let Some(facts) = record.items.get(&id) else {
             // A client's rate probe asks about an id that no item has.
+            let is_signed = signed.is_some_and(|signed| {
+                matches!(&signed.statement.scope, RefusalScope::Items(_, items) if items.contains(&(id, reason)))
+            });
             require!(
                 Promise::P2,
-                reason == Reason::RoundCancelled && model.is_cancelled
-                    || reason == Reason::Late && model.is_closed,
+                is_signed
+                    && (reason == Reason::RoundCancelled && model.is_cancelled
+                        || reason == Reason::Late && model.is_closed),
                 "node {node} refuses the unused id {id:?} as {reason}"
             );
             return Ok(());

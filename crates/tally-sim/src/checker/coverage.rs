@@ -100,12 +100,6 @@ impl Checker<'_> {
         }
         report.shard_bid_counts.extend(counts.into_values());
         report.served_bid_counts.extend(&record.served_bid_counts);
-        if record.reopened_shard_count > 0 {
-            *report
-                .case_counts
-                .entry("sealed_shard_is_reopened")
-                .or_default() += record.reopened_shard_count;
-        }
         for check in checks {
             *report.case_counts.entry(check.name).or_default() += check.case_count;
         }

@@ -31,14 +31,9 @@ impl Checker<'_> {
         let log = history.get_carrier_log(send.carrier);
         let extension_ms = match log {
             LogId::Control => history.extension_ms,
-            // A shard that never follows the extension has an outage instead.
-            LogId::Shard(_) => history.extension_ms.map(|_| {
-                let time = record
-                    .model
-                    .close_time
-                    .and_then(|close| record.logs[&log].shard.find_opening_time(close));
-                time.map_or(0, |time| self.to_history_time(round, time))
-            }),
+            LogId::Shard(_) => (history.extension_ms.and(record.model.close_time))
+                .and_then(|close| record.logs[&log].shard.find_opening_time(close))
+                .map(|time| self.to_history_time(round, time)),
         };
         // A shard that gets the extension after the first close declines a bid that was still on its way then.
         let has_gap = log != LogId::Control && extension_ms > Some(first_close_ms);

@@ -252,6 +252,9 @@ impl Checker<'_> {
         report: &mut Report,
     ) -> Result<(), Violation> {
         let record = self.get_round(round);
+        for (name, count) in &record.race_counts {
+            *report.case_counts.entry(name).or_default() += count;
+        }
         let Some(manifest) = record.model.manifest.clone() else {
             return Ok(());
         };

@@ -41,6 +41,16 @@ impl Checker<'_> {
         round: RoundId,
         block: Block,
     ) -> Result<(), Violation> {
+        let mut other_logs = (self.get_round(round).logs.iter()).filter(|(log, _)| **log != id.log);
+        // Stored outcomes name their block, so they would then be valid in both logs.
+        require!(
+            Promise::Agreement,
+            block.height > 1
+                || !other_logs.any(|(_, log)| {
+                    (log.blocks.first()).is_some_and(|first| first.parent == block.parent)
+                }),
+            "node {id} commits a first block with the parent of another log's"
+        );
         let (log, height) = (self.get_round_mut(round).get_log_mut(id.log), block.height);
         if let Some(known) = log.blocks.get(height as usize - 1) {
             require!(
@@ -86,8 +96,12 @@ impl Checker<'_> {
     ) -> Result<(), Violation> {
         let model = &self.get_round(round).model;
         let (was_closed, close_time) = (model.is_closed, model.close_time);
+        let (was_cancelled, sealed_count) = (
+            model.is_cancelled,
+            self.get_round(round).count_sealed_shards(close_time),
+        );
         let has_shard_logs = self.scenario.get_shard_count(round).get() > 1;
-        if !was_closed && !model.is_cancelled && !has_shard_logs {
+        if !was_closed && !was_cancelled && !has_shard_logs {
             self.count_bids(round, LogId::Control, height, submissions)?;
         }
         for id in records {
@@ -109,16 +123,16 @@ impl Checker<'_> {
             && earlier < extended
         {
             record.extension_time = Some(now);
-            let sealed_logs = record
-                .logs
-                .values()
-                .filter(|log| log.shard.has_sealed(earlier));
-            record.reopened_shard_count += sealed_logs.count() as u64;
+            record.count_races("sealed_shard_is_reopened", sealed_count);
             let time = to_simulated_time(extended);
             self.set_milestone(get_round_index(round), Milestone::ExtendedClose, time);
         }
         let record = self.get_round_mut(round);
-        if record.model.is_closed && !was_closed {
+        if !record.model.is_closed {
+            if record.model.is_cancelled && !was_cancelled {
+                record.count_races("sealed_shard_is_cancelled", sealed_count);
+            }
+        } else if !was_closed {
             record.closed_set_time = Some(now);
             if has_shard_logs {
                 self.check_close_across_logs(round, now)?;

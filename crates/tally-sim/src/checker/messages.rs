@@ -311,13 +311,17 @@ impl Checker<'_> {
         match body {
             RecordBody::Dealing(_) => self.set_milestone(round_index, Milestone::Dealing, now),
             RecordBody::Confirm(_) => self.set_milestone(round_index, Milestone::Confirmation, now),
-            // The milestones follow the control log. Compromised shards can make their coordinator seal early.
+            // The milestones follow the control log. A forged report can make a coordinator seal early.
             RecordBody::DatedSeal { .. }
-                if id.log != LogId::Control || self.is_malicious(id.node) => {}
+                if id.log != LogId::Control || self.has_forged_reports(id.node, round) => {}
             RecordBody::DatedSeal {
                 kind: ItemKind::Bid,
+                deadline,
                 ..
-            } => self.set_milestone(round_index, Milestone::Seal, now),
+            } => {
+                self.check_control_seal(id, round, *deadline)?;
+                self.set_milestone(round_index, Milestone::Seal, now)
+            }
             RecordBody::DatedSeal { .. } => {
                 _ = self.rounds[round_index].claim_seal_time.get_or_insert(now)
             }

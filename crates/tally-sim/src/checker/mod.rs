@@ -118,8 +118,8 @@ pub(crate) struct RoundRecord {
     served_bid_counts: BTreeSet<u64>,
     /// When the control log first had an outage, for each close.
     logged_hold_times: BTreeMap<Timestamp, Duration>,
-    /// The number of times that a shard had sealed a close that the control log then extended.
-    reopened_shard_count: u64,
+    /// How often each race between the logs has occurred, for [`Report::case_counts`](crate::Report::case_counts).
+    race_counts: BTreeMap<&'static str, u64>,
     /// When a node first committed an extension.
     extension_time: Option<Duration>,
     /// When an honest node first sealed the claims.
@@ -133,6 +133,18 @@ impl RoundRecord {
             logs: logs.map(|log| (log, LogRecord::default())).collect(),
             ..Self::default()
         }
+    }
+
+    fn count_races(&mut self, name: &'static str, count: usize) {
+        if count > 0 {
+            *self.race_counts.entry(name).or_default() += count as u64;
+        }
+    }
+
+    fn count_sealed_shards(&self, close_time: Option<Timestamp>) -> usize {
+        let is_sealed =
+            |log: &&LogRecord| close_time.is_some_and(|time| log.shard.has_sealed(time));
+        self.logs.values().filter(is_sealed).count()
     }
 
     fn get_log_mut(&mut self, log: LogId) -> &mut LogRecord {

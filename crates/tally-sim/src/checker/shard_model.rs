@@ -11,7 +11,8 @@ use tally_protocol::{
 use tally_replica::BatchId;
 
 use super::{Checker, require};
-use crate::fixture::get_round_index;
+use crate::fixture::{get_round_index, to_milliseconds};
+use crate::topology::HostId;
 use crate::{Promise, Violation};
 
 /// By how much heartbeats can let a node overstate its time with a quorum.
@@ -119,8 +120,12 @@ impl Checker<'_> {
             is_released: false,
         });
         shard.directive = shard.directive.max(opening);
-        if shard.get_close_time().is_some() {
+        let close_time = shard.get_close_time();
+        let was_sealed = close_time.is_some_and(|time| shard.has_sealed(time));
+        if close_time.is_some() {
+            let has_bids = (submissions.iter()).any(|id| id.kind == Some(ItemKind::Bid));
             shard.pending_blocks.push((height, submissions));
+            record.count_races("block_is_suspended", (was_sealed && has_bids).into());
         }
         self.count_shard_bids(round, log)?;
         for id in records {
@@ -128,14 +133,43 @@ impl Checker<'_> {
             let shard = &mut self.rounds[get_round_index(round)].get_log_mut(log).shard;
             (batch.record().into_iter())
                 .for_each(|record| shard.execute_record(&self.committee, record, now));
-            self.count_shard_bids(round, log)?;
+            let resumed_count = self.count_shard_bids(round, log)?;
+            (self.get_round_mut(round)).count_races("suspended_block_counts", resumed_count);
+        }
+        let record = self.get_round(round);
+        if !was_sealed && close_time.is_some_and(|time| record.logs[&log].shard.has_sealed(time)) {
+            let split_count = self.count_split_shards(round, close_time, now);
+            (self.get_round_mut(round))
+                .count_races("shard_seals_while_another_is_split", split_count);
         }
         self.check_directive(round, log)
     }
 
-    fn count_shard_bids(&mut self, round: RoundId, log: LogId) -> Result<(), Violation> {
-        let record = self.get_round_mut(round);
+    /// Returns the number of shards that have not sealed `close_time`, and in which no node reaches a quorum.
+    fn count_split_shards(
+        &self,
+        round: RoundId,
+        close_time: Option<Timestamp>,
+        now: Duration,
+    ) -> usize {
+        let (record, nodes) = (self.get_round(round), self.scenario.nodes());
+        let is_split = |log: &LogId| {
+            let has_quorum = |node| {
+                let state = self.timelines[log].get_state(node, to_milliseconds(now));
+                nodes.difference(state.unreachable_peers).len() >= self.committee.threshold()
+            };
+            !close_time.is_some_and(|time| record.logs[log].shard.has_sealed(time))
+                && !nodes.iter().any(has_quorum)
+        };
+        let logs = LogId::list_submission_logs(self.scenario.get_shard_count(round));
+        logs.into_iter().filter(is_split).count()
+    }
+
+    /// Executes the blocks that have come to count, and returns the number of those with bids.
+    fn count_shard_bids(&mut self, round: RoundId, log: LogId) -> Result<usize, Violation> {
+        let (record, mut block_count) = (self.get_round_mut(round), 0);
         for (height, batches) in record.get_log_mut(log).shard.take_counted_blocks() {
+            block_count += usize::from(batches.iter().any(|id| id.kind == Some(ItemKind::Bid)));
             require!(
                 Promise::P3,
                 !self.get_round(round).model.is_closed,
@@ -143,6 +177,23 @@ impl Checker<'_> {
             );
             self.count_bids(round, log, height, &batches)?;
         }
+        Ok(block_count)
+    }
+
+    /// Checks that every shard has sealed `close_time`, which the coordinator `id` seals in the control log.
+    pub(super) fn check_control_seal(
+        &self,
+        id: HostId,
+        round: RoundId,
+        close_time: Timestamp,
+    ) -> Result<(), Violation> {
+        let shard_count = usize::from(self.scenario.get_shard_count(round).get());
+        let sealed_count = self.get_round(round).count_sealed_shards(Some(close_time));
+        require!(
+            Promise::P3,
+            shard_count == 1 || sealed_count == shard_count,
+            "node {id} seals {close_time:?} after {sealed_count} of {shard_count} shards"
+        );
         Ok(())
     }
 
@@ -171,12 +222,12 @@ impl Checker<'_> {
 
     /// Checks the shards' logs at the moment at which the control log closes the set.
     pub(super) fn check_close_across_logs(
-        &self,
+        &mut self,
         round: RoundId,
         now: Duration,
     ) -> Result<(), Violation> {
         let record = self.get_round(round);
-        let (model, mut has_outage) = (&record.model, false);
+        let (model, mut outage_count) = (&record.model, 0);
         let close_time = model.close_time.expect("a closed set has a close");
         for log in LogId::list_submission_logs(self.scenario.get_shard_count(round)) {
             let shard = &record.logs[&log].shard;
@@ -185,8 +236,10 @@ impl Checker<'_> {
                 shard.has_sealed(close_time),
                 "the set is closed before {log} has sealed {close_time:?}"
             );
-            has_outage |= shard.votes[&close_time].has_outage;
+            outage_count += usize::from(shard.votes[&close_time].has_outage);
         }
+        let has_outage = outage_count > 0;
+        let clear_count = record.count_sealed_shards(Some(close_time)) - outage_count;
         let held_at = record.logged_hold_times.get(&close_time);
         require!(
             Promise::P5,
@@ -202,6 +255,9 @@ impl Checker<'_> {
             hold.is_none_or(|hold| hold + HOLD_TOLERANCE >= Duration::from_millis(expected_ms)),
             "the hold lasted {hold:?}; expected {expected_ms} ms"
         );
+        if has_outage {
+            (self.get_round_mut(round)).count_races("shard_without_outage_is_held", clear_count);
+        }
         Ok(())
     }
 }

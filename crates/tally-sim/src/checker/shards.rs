@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tally_protocol::api::NodeStatus;
-use tally_protocol::{ItemKind, NodeSet, VerifiedRound};
+use tally_protocol::{ItemKind, NodeId, NodeSet, RoundId, VerifiedRound};
 use tally_replica::{Summary, SummaryStatement};
 
 use super::{Checker, ObservedNode, require};
 use crate::host::Host;
 use crate::topology::HostId;
-use crate::{Promise, Violation};
+use crate::{MaliciousBehaviour, Promise, Violation};
 
 impl Checker<'_> {
     /// Notes that `id` starts the replica of a shard of `round`.
@@ -28,6 +28,16 @@ impl Checker<'_> {
         Ok(())
     }
 
+    /// Returns whether the shards of the firm `node` alter their reports in `round`.
+    pub(super) fn has_forged_reports(&self, node: NodeId, round: RoundId) -> bool {
+        let behaviours = [
+            MaliciousBehaviour::FalseSummary,
+            MaliciousBehaviour::SummaryOfAnotherShard,
+        ];
+        let is_used = |behaviour| self.scenario.malicious.contains(&(node, behaviour));
+        self.scenario.get_shard_count(round).get() > 1 && behaviours.into_iter().any(is_used)
+    }
+
     /// A shard has one summary of each set. A replica signs it only for a final set, and that of the
     /// claims only once its part of the archive is synced.
     pub(super) fn observe_summary_signature(
@@ -38,10 +48,9 @@ impl Checker<'_> {
         let (record, kind) = (self.get_round_mut(statement.round), statement.kind);
         require!(
             Promise::P3,
-            record.model.is_closed || record.model.is_cancelled,
+            record.model.is_closed,
             "node {id} signs a summary of {kind:?} while the set is open"
         );
-        let is_cancelled = record.model.is_cancelled;
         let summaries = &mut record.get_log_mut(id.log).summaries;
         match summaries.get(&kind) {
             None => _ = summaries.insert(kind, (statement.digest, NodeSet::default())),
@@ -60,10 +69,7 @@ impl Checker<'_> {
         };
         require!(
             Promise::P4,
-            !is_first
-                || kind == ItemKind::Bid
-                || is_cancelled
-                || read_digest() == Some(statement.digest),
+            !is_first || kind == ItemKind::Bid || read_digest() == Some(statement.digest),
             "node {id} signs the summary of the claims before it has synced its archive"
         );
         Ok(())

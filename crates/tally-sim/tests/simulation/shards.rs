@@ -5,6 +5,7 @@ use std::num::NonZeroU8;
 use std::ops::{Range, RangeInclusive};
 
 use tally_protocol::{NodeSet, Reason};
+use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Open, Proposal, Shares};
 use tally_sim::{
     Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, RoundPlan, Scenario, run_generated,
@@ -18,6 +19,8 @@ const COORDINATOR: u8 = 0;
 const FIRST_SHARD: u8 = 1;
 const SECOND_SHARD: u8 = 2;
 const REOPENED: &str = "sealed_shard_is_reopened";
+const SUSPENDED: &str = "block_is_suspended";
+const RESUMED: &str = "suspended_block_counts";
 
 fn to_shard_count(count: u8) -> NonZeroU8 {
     NonZeroU8::new(count).expect("count is not 0")
@@ -170,6 +173,61 @@ fn extension_in_a_hold_reopens_the_shards_that_have_sealed() {
     assert!(get_interval_ms(&report, ExtendedClose, Shares) < 3_000);
 }
 
+/// Two of six replicas of the first shard admit bids while they are cut off. That is a weak quorum, so their
+/// batches are ordered when they return, which is after their shard's seal. The other shard holds the round.
+fn create_suspension(seed: u64) -> Scenario {
+    let mut scenario = create_scenario(seed, 6, 4, 2);
+    (
+        scenario.rounds[0].carrier_count,
+        scenario.rounds[0].burst_period_ms,
+    ) = (60, 2_000);
+    let split = Fault::Partition(select_nodes(1..=2));
+    let scenario = add_fault(scenario, FIRST_SHARD, -2_000..5_000, split);
+    add_fault(scenario, SECOND_SHARD, -3_000..4_000, crash_nodes(1..=6))
+}
+
+fn count_cases(reports: &[Report], name: &str) -> u64 {
+    (reports
+        .iter()
+        .filter_map(|report| report.case_counts.get(name)))
+    .sum()
+}
+
+#[test]
+fn suspended_blocks_count_only_after_an_extension() {
+    for extension_ms in [None, Some((9_000, 20_000))] {
+        let reports = run_cases(0..6, |seed| {
+            let mut scenario = create_suspension(seed);
+            scenario.rounds[0].extension_ms = extension_ms;
+            run_to_result(&scenario)
+        });
+        let suspended_count = count_cases(&reports, SUSPENDED);
+        assert!(suspended_count > 0);
+        let expected = extension_ms.map_or(0, |_| suspended_count);
+        assert_eq!(count_cases(&reports, RESUMED), expected);
+    }
+}
+
+/// Slow syncs delay the checkpoint, so the shards order the cancellation while they have a draft of their summary.
+#[test]
+fn cancellation_after_a_seal_refuses_suspended_bids_and_certifies_no_summary() {
+    let reports = run_cases(0..6, |seed| {
+        let slow_syncs = Fault::SlowDisk(select_nodes(1..=6), Directory::Data, 1_500);
+        let mut scenario = add_fault(
+            create_suspension(seed),
+            COORDINATOR,
+            7_000..20_000,
+            slow_syncs,
+        );
+        scenario.rounds[0].cancellation_ms = Some(7_000);
+        let report = run_to_end(&scenario);
+        assert_eq!((report.cancellation_count, report.unknown_count), (1, 0));
+        report
+    });
+    assert!(count_cases(&reports, SUSPENDED) > 0);
+    assert_eq!(count_cases(&reports, "sealed_shard_is_cancelled"), 6);
+}
+
 /// The control log orders the proposal before the shards' seals, among them, or after its own.
 #[test]
 fn extension_and_cancellation_race_the_close() {
@@ -233,6 +291,7 @@ fn split_of_one_shard_delays_decryption_and_holds_nothing() {
     let report = run_to_result(&create_split(7));
     assert!(get_interval_ms(&report, Close, Shares) > 12_000);
     assert_eq!(report.held_close_count, 0);
+    assert_eq!(report.case_counts["shard_seals_while_another_is_split"], 2);
 }
 
 /// The first shard seals, and is then cut off from all coordinators. Every coordinator has the other shard's totals meanwhile.
@@ -455,11 +514,7 @@ fn generated_scenarios_keep_the_promises() {
     });
     assert!(reports.iter().any(|report| report.held_close_count > 0));
     assert!(reports.iter().any(|report| report.cancellation_count > 0));
-    assert!(
-        reports
-            .iter()
-            .any(|report| report.case_counts.contains_key(REOPENED))
-    );
+    assert!(count_cases(&reports, REOPENED) > 0);
 }
 
 #[test]
