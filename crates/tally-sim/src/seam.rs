@@ -269,7 +269,10 @@ impl Simulation<'_> {
         );
         let served = (coordinator.replica.as_ref()).and_then(Driver::get_round);
         let rounds = served.zip(self.checker.find_open_round(id.log));
-        rounds.is_some_and(|(served, open)| served.id() == open.id())
+        let ended = self
+            .find_slot_checkpoint(id)
+            .map(|checkpoint| checkpoint.statement.round);
+        rounds.is_some_and(|(served, open)| served.id() == open.id() && ended < Some(open.id()))
             && (channel.sent.as_ref())
                 .is_some_and(|(_, last)| channel.received.as_ref() == Some(last))
     }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use tally_protocol::encoding::hash;
 use tally_protocol::{Format, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, OutcomeMerger};
 
@@ -221,12 +220,9 @@ impl Inventory {
         state.shard_count = get_shard_count(&plan);
         let has_outcomes = plan.result.is_some() && (state.shard_count == 1 || state.is_slot);
         summary.outcomes = has_outcomes.then(|| OutcomeMerger::load(&*files, &plan).get_summary());
+        let content = plan.hash_content();
         state.requires_outcomes =
             (plan.round).is_some_and(|round| round.manifest.format != Format::V1);
-        let content = hash(
-            "tally v2 archive content",
-            &(plan.records, plan.bids, plan.claim_batches),
-        );
         state.archive = ArchiveState::Complete { end_time, content };
         files.cache.check_reads()
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{
     Certificate, CertifiedRound, Checkpoint, Committee, NodeId, NodeSet, PublishedResult, RoundId,
-    Timestamp, VerifiedRound,
+    VerifiedRound,
 };
 use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
 
@@ -92,8 +92,7 @@ impl Client {
                 self.inventory.storage.unmark_expired(round)?;
                 self.inventory.update_state(round);
             }
-            let restore_archive =
-                |peer| self.restore_archive(round, peer, sources, reports.end_time);
+            let restore_archive = |peer| self.restore_archive(round, peer, sources, reports);
             let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
             Ok(!has_expired && groups.into_iter().any(try_group))
         });
@@ -116,12 +115,22 @@ impl Client {
         round: RoundId,
         peer: NodeId,
         sources: NodeSet,
-        end_time: Timestamp,
+        reports: &Reports,
     ) -> Result<()> {
         let (plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan)?;
+        let end_time = reports.end_time;
         let (inventory, storage) = (&self.inventory, &self.inventory.storage);
         if let Some(shard) = storage.shard() {
-            plan.verify_shard(&storage.get_chain(), shard, &checkpoint.statement)?;
+            let expected = plan.hash_content();
+            let witnesses = reports.select_peers(|report| {
+                matches!(report.archive, ArchiveState::Complete { content, .. } if content == expected)
+            });
+            plan.verify_shard(
+                &storage.get_chain(),
+                shard,
+                &checkpoint.statement,
+                witnesses.len(),
+            )?;
         } else {
             let is_control_plan = !plan.records.is_empty() && plan.shard.is_none();
             ensure!(is_control_plan, "the plan has no records, or is a shard's");

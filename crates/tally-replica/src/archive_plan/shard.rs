@@ -1,7 +1,8 @@
 //! The plans of a round with several shards.
 //!
 //! The coordinator's plan has no batch of submissions, and each shard's plan has only those. The summary
-//! of a shard's claims binds them, so its certificate lets a node take them from a single peer.
+//! of a shard's claims binds them, so its certificate lets a node take them from a single peer. Malicious
+//! signers can keep that from the honest ones, of which a weak quorum then have the same plan.
 
 use std::sync::Arc;
 
@@ -77,6 +78,12 @@ impl ArchivePlan {
         plan
     }
 
+    /// Returns the digest of the part of a final plan that is the same on all honest nodes.
+    pub fn hash_content(&self) -> Digest {
+        let content = (&self.records, &self.bids, &self.claim_batches);
+        hash("tally v2 archive content", &content)
+    }
+
     /// Binds the batches of submissions, and which of their items are accepted.
     pub(crate) fn hash_batches(&self) -> Digest {
         hash("tally v5 shard batches", &(&self.bids, &self.claim_batches))
@@ -93,12 +100,14 @@ impl ArchivePlan {
     }
 
     /// Checks that this is the final plan of the shard at `index`, in the round that the verified `checkpoint`
-    /// ends. A batch's id is its hash, so the batches that the plan lists then need no audit.
+    /// ends. A batch's id is its hash, so the batches that the plan lists then need no audit. It needs no
+    /// certificate if `witness_count`, the number of nodes with the same [`Self::hash_content`], is a weak quorum.
     pub fn verify_shard(
         &self,
         chain: &Committee,
         index: ShardIndex,
         checkpoint: &Checkpoint,
+        witness_count: usize,
     ) -> Result<(), PlanError> {
         let certified = self.round.clone().ok_or(PlanError::Mismatch("round"))?;
         let round = VerifiedRound::new(chain, certified)?;
@@ -116,7 +125,9 @@ impl ArchivePlan {
             return ensure_match(self.list_batches().is_empty(), "batches");
         };
         result.verify(&round)?;
-        let certificate = (shard.certificate.as_ref()).ok_or(PlanError::Mismatch("summary"))?;
+        let Some(certificate) = &shard.certificate else {
+            return ensure_match(witness_count >= chain.weak_quorum(), "summary");
+        };
         certificate.verify(round.get_shard_committee(index))?;
         let expected = SummaryStatement {
             round: round.id(),

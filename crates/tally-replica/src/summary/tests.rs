@@ -297,8 +297,12 @@ fn plan_of_a_shard_verifies_only_with_its_certified_batches() {
     let verify = |index, modify: fn(&mut ArchivePlan)| {
         let mut plan: ArchivePlan = decode_versioned(&encode_versioned(&plan)).unwrap();
         modify(&mut plan);
-        plan.verify_shard(round.committee(), index, &checkpoint)
+        plan.verify_shard(round.committee(), index, &checkpoint, 6)
     };
+    let mut uncertified = plan.clone();
+    uncertified.shard.as_mut().unwrap().certificate = None;
+    let outcome = uncertified.verify_shard(round.committee(), SHARDS[1], &checkpoint, 7);
+    assert_eq!(outcome, Ok(()));
     assert_eq!(verify(SHARDS[1], |_| ()), Ok(()));
     assert_eq!(verify(SHARDS[0], |_| ()), Err(PlanError::Mismatch("shard")));
     let relabelled = verify(SHARDS[0], |plan| {

@@ -56,7 +56,7 @@ impl BatchSource for FirmFiles<'_> {
 
 impl Checker<'_> {
     /// Returns the files of the shard `log` at `node`. In place of a backfill, a firm that lacks them has
-    /// those of an honest peer whose plan is certified.
+    /// those of an honest peer whose plan verifies.
     fn find_shard_files<'h>(
         &self,
         hosts: &'h Hosts,
@@ -73,17 +73,28 @@ impl Checker<'_> {
             None => report.skipped_round_count += 1,
         }
         let peers = self.scenario.get_honest_nodes().iter();
-        let mut peers =
-            peers.filter_map(|peer| FinalFiles::load(hosts, id.with_node(peer), checkpoint));
-        let certified = peers.find(|peer| {
-            (peer.plan)
-                .verify_shard(&self.committee, shard, checkpoint)
-                .is_ok()
+        let peers = Vec::from_iter(
+            peers.filter_map(|peer| FinalFiles::load(hosts, id.with_node(peer), checkpoint)),
+        );
+        let contents = Vec::from_iter(peers.iter().map(|peer| peer.plan.hash_content()));
+        let certified = peers.into_iter().find(|peer| {
+            let content = peer.plan.hash_content();
+            let witness_count = contents.iter().filter(|other| **other == content).count();
+            (peer
+                .plan
+                .verify_shard(&self.committee, shard, checkpoint, witness_count))
+            .is_ok()
         });
         let certified = certified.ok_or_else(|| Violation {
             promise: Promise::P4,
-            message: format!("no honest node has a certified plan of {}", id.log),
+            message: format!("no honest node has a plan of {} that verifies", id.log),
         })?;
+        if (certified.plan.shard.as_ref()).is_some_and(|shard| shard.certificate.is_none()) {
+            *report
+                .case_counts
+                .entry("shard_plan_lacks_a_certificate")
+                .or_default() += 1;
+        }
         Ok(own.unwrap_or(certified))
     }
 

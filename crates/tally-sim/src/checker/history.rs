@@ -10,7 +10,7 @@ use tally_history::{
     Check, CheckOptions, History, LogId, NodeState, ProcessState, SendRecord, Upload,
     check_verdicts,
 };
-use tally_protocol::{CarrierIndex, ItemKind, Manifest, Reason, RoundId};
+use tally_protocol::{CarrierIndex, ItemKind, Manifest, NodeSet, Reason, RoundId};
 
 use super::coverage::Coverage;
 use super::{Checker, require};
@@ -300,6 +300,12 @@ impl Checker<'_> {
                         let effects = history.link_effects.entry(send.id).or_default();
                         model.apply_to_send(&send, effects.entry(*node).or_default());
                     }
+                    for node in find_excused_nodes(&send).iter() {
+                        let effects = history.link_effects.entry(send.id).or_default();
+                        // A delay of `grace` excludes a node from the precondition of P7.
+                        effects.entry(node).or_default().queue_delay_ms =
+                            self.scenario.grace_ms.into();
+                    }
                     history.add_send(send, &item.verdict);
                 } else {
                     // The shared checks know only bids. A claim can wait for the end of the round.
@@ -331,6 +337,25 @@ impl Checker<'_> {
         coverage.add_to_report(report);
         self.report_checks(round, &checks, now, report);
         Ok(())
+    }
+}
+
+/// Returns the nodes that have rightly declined every timely upload of `send`, if no node has admitted one. They can
+/// refuse it as `not_recorded_before_close`, which the shared checks would take to prove an admission.
+fn find_excused_nodes(send: &SendRecord) -> NodeSet {
+    let select_nodes = |is_match: fn(&Upload) -> bool| -> NodeSet {
+        (send
+            .uploads
+            .iter()
+            .filter(|upload| is_match(upload))
+            .map(|upload| upload.node))
+        .collect()
+    };
+    match send.uploads.iter().any(|upload| upload.is_admitted) {
+        true => NodeSet::default(),
+        false => select_nodes(|upload| upload.latest_arrival_ms.is_none()).difference(
+            select_nodes(|upload| upload.latest_arrival_ms.is_some_and(|time_ms| time_ms < 0)),
+        ),
     }
 }
 

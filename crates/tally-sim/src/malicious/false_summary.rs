@@ -58,8 +58,10 @@ pub(super) struct SummaryOfAnotherShard;
 
 impl Behaviour for SummaryOfAnotherShard {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        let Message::SummarySignature { signed, .. } = &message else {
-            return context.forward_message(recipients, message);
+        let signed = match &message {
+            Message::SummarySignature { signed, .. } => signed,
+            Message::SummaryCertificate(_) => return context.count_action(),
+            _ => return context.forward_message(recipients, message),
         };
         let (own, summaries) = (signed.statement, &mut context.firm.summaries);
         summaries.insert((context.log, own.kind), own);

@@ -40,11 +40,10 @@ impl Behaviour for MisroutedBids {
                 )
                 .ok()
             });
-        let submissions = Vec::from_iter(submissions);
-        if !submissions.is_empty() {
+        for submissions in Vec::from_iter(submissions).chunks(Batch::MAX_ITEMS) {
             context.publish_batch(
                 context.peers(),
-                Batch::from_submissions(ItemKind::Bid, submissions),
+                Batch::from_submissions(ItemKind::Bid, submissions.to_vec()),
             );
         }
     }

@@ -195,7 +195,7 @@ define_behaviours! {
     SHARD_MACHINES = [
         /// Signs false summaries, and gives its coordinator altered ones.
         false_summary::FalseSummary,
-        /// Signs another shard's summary, and gives its coordinator that shard's report as its own.
+        /// Signs another shard's summary, sends its peers no certificate, and gives its coordinator that shard's report as its own.
         false_summary::SummaryOfAnotherShard,
         /// Signs no summary, and gives its coordinator none.
         false_summary::WithheldSummary,

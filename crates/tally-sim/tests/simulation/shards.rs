@@ -4,7 +4,7 @@
 use std::num::NonZeroU8;
 use std::ops::{Range, RangeInclusive};
 
-use tally_protocol::{NodeSet, Reason};
+use tally_protocol::{NodeId, NodeSet, Reason};
 use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Open, Proposal, Shares};
 use tally_sim::{
@@ -335,6 +335,46 @@ fn shard_that_misses_an_extension_has_an_outage() {
     );
     scenario.rounds[0].extension_ms = Some((-1_500, 6_000));
     assert_eq!(run_to_result(&scenario).held_close_count, 1);
+}
+
+/// The isolated replica cannot confirm its clock before the first close, and does not hear of the extension.
+#[test]
+fn declined_bids_are_unrecorded_after_a_missed_extension() {
+    let reports = run_cases(0..6, |seed| {
+        let lost_reports = Fault::InternalPartition(select_nodes(1..=4));
+        let (start, end) = (Proposal.offset_by(0), FaultEnd::At(Close.offset_by(5_000)));
+        let mut scenario = add_fault(
+            create_scenario(seed, 4, 3, 2),
+            FIRST_SHARD,
+            -2_000..14_000,
+            lost_reports,
+        )
+        .with_machine_fault(FIRST_SHARD, start, end, Fault::Partition(select_nodes([1])));
+        scenario.rounds[0].extension_ms = Some((-1_500, 9_000));
+        scenario.rounds[0].has_faulty_carriers = true;
+        run_to_result(&scenario)
+    });
+    assert!(reports.iter().all(|report| report.held_close_count == 1));
+    let has_loss = |report: &Report| {
+        report
+            .refusal_counts
+            .contains_key(&Reason::NotRecordedBeforeClose)
+    };
+    assert!(reports.iter().any(has_loss));
+}
+
+/// The first shard has a quorum only with the malicious replica, which gives the certificates of the summaries to
+/// its coordinator alone. The firms without that shard's files must be able to restore them.
+#[test]
+fn shard_is_restorable_if_no_honest_replica_has_its_certificate() {
+    let mut scenario = create_scenario(19, 6, 4, 2).with_machine_fault(
+        FIRST_SHARD,
+        Shares.offset_by(0),
+        FaultEnd::At(Checkpoint.offset_by(5_000)),
+        crash_nodes(1..=2),
+    );
+    scenario.malicious = vec![(NodeId(6), MaliciousBehaviour::SummaryOfAnotherShard)];
+    assert!(run_to_result(&scenario).case_counts["shard_plan_lacks_a_certificate"] > 0);
 }
 
 #[test]
