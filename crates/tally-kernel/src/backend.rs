@@ -125,6 +125,13 @@ impl Backend {
         implementations.into_iter().flatten().map(Self).collect()
     }
 
+    /// Returns whether each Ed25519 encoding, canonical or not, is that of a point of large order.
+    pub fn check_edwards_points(self, encodings: &[[u8; 32]]) -> Vec<bool> {
+        dispatch!(self, |cpu| crate::edwards::check_large_order(
+            cpu, encodings
+        ))
+    }
+
     /// Decodes every encoding.
     pub fn decompress(self, encodings: &[PointBytes]) -> Result<PointBatch, InvalidPoint> {
         let (points, invalid_indices) = self.decompress_each(encodings);

@@ -13,7 +13,7 @@ use crate::rows::{
 };
 
 /// The number of vectors whose square roots are computed together.
-const INTERLEAVE: usize = 4;
+pub(crate) const INTERLEAVE: usize = 4;
 /// 1/√(−1 − d).
 pub(crate) const INVERSE_SQRT_A_MINUS_D: Constant = [
     0xfdaa805d40ea,
@@ -138,7 +138,7 @@ fn decompress_chunk<C: Cpu, const N: usize>(
 /// Given `power` = `radicand`^((p − 5)/8), returns ±1/√`radicand` and the lanes in which `radicand`
 /// is a nonzero square. The root of zero is zero. Neither caller depends on the sign.
 #[inline(always)]
-fn finish_inverse_root<C: Cpu>(radicand: Field<C>, power: Field<C>) -> (Field<C>, Mask) {
+pub(crate) fn finish_inverse_root<C: Cpu>(radicand: Field<C>, power: Field<C>) -> (Field<C>, Mask) {
     let cpu = radicand.get_cpu();
     let one = Field::splat(cpu, ONE).widen();
     // radicand^((p − 1)/4) is ±1 for a nonzero square, and ±√−1 or 0 otherwise.

@@ -29,6 +29,7 @@ mod combination;
 mod coordinates;
 mod cpu;
 mod curve;
+mod edwards;
 mod elementwise;
 mod encoding;
 mod field;

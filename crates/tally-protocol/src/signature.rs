@@ -6,7 +6,8 @@ use std::sync::{Mutex, PoisonError};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{VerificationKey, batch};
 use rand_core::CryptoRng;
-use tally_crypto::RootSecret;
+use rayon::prelude::*;
+use tally_crypto::{Backend, RootSecret};
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -28,6 +29,19 @@ impl PublicKey {
         CompressedEdwardsY(self.0)
             .decompress()
             .is_some_and(|point| !point.is_small_order() && self.is_canonical())
+    }
+
+    /// Returns [`Self::is_valid`] of each of `keys`, with vector instructions and on all cores.
+    pub fn check_each(keys: &[Self]) -> Vec<bool> {
+        let backend = Backend::detect();
+        (keys.par_chunks(4096))
+            .flat_map_iter(|chunk| Self::check_with_backend(chunk, backend))
+            .collect()
+    }
+
+    fn check_with_backend(keys: &[Self], backend: Backend) -> impl Iterator<Item = bool> {
+        let verdicts = backend.check_edwards_points(&Vec::from_iter(keys.iter().map(|key| key.0)));
+        (keys.iter().zip(verdicts)).map(|(key, is_point)| is_point && key.is_canonical())
     }
 
     /// A y coordinate of 2^255 - 19 or more is a second encoding of a smaller one.
@@ -177,6 +191,32 @@ mod tests {
     use rand_core::SeedableRng;
 
     use super::*;
+
+    #[test]
+    fn every_backend_gives_the_verdicts_of_is_valid() {
+        let point = curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+        let torsion = curve25519_dalek::constants::EIGHT_TORSION.iter();
+        let points = torsion.flat_map(|small| [*small, small + point]);
+        let mut encodings = Vec::from_iter(points.map(|point| point.compress().0));
+        for low in 0..=255 {
+            let (mut small, mut large) = ([0; 32], [0xff; 32]);
+            (small[0], large[0]) = (low, low);
+            encodings.extend([small, large, crate::encoding::hash("test", &low).0]);
+        }
+        let list_signs = |bytes: [u8; 32]| {
+            let mut negated = bytes;
+            negated[31] ^= 0x80;
+            [bytes, negated].map(PublicKey)
+        };
+        let keys = Vec::from_iter(encodings.into_iter().flat_map(list_signs).skip(1));
+        let expected = Vec::from_iter(keys.iter().map(PublicKey::is_valid));
+        assert!(expected.contains(&true) && expected.contains(&false));
+        for backend in Backend::list_supported() {
+            let actual = Vec::from_iter(PublicKey::check_with_backend(&keys, backend));
+            assert_eq!(actual, expected, "{backend}");
+        }
+        assert_eq!(PublicKey::check_each(&keys), expected);
+    }
 
     #[test]
     fn a_batch_gives_the_verdicts_of_plain_verification() {

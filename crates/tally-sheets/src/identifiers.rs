@@ -1,6 +1,7 @@
 //! The rules for a manifest's identifiers, texts and row counts, checked by cell.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::Hash;
 
 use tally_protocol::Manifest;
 use unicode_normalization::UnicodeNormalization;
@@ -133,12 +134,12 @@ impl IdShapes {
 }
 
 /// The values seen in a column whose cells must be distinct.
-pub(crate) struct UniqueColumn {
+pub(crate) struct UniqueColumn<T> {
     column: Column,
-    row_numbers: HashMap<String, u32>,
+    row_numbers: HashMap<T, u32>,
 }
 
-impl UniqueColumn {
+impl<T: Clone + Eq + Hash + ToString> UniqueColumn<T> {
     pub(crate) fn new(column: Column) -> Self {
         Self {
             column,
@@ -147,10 +148,10 @@ impl UniqueColumn {
     }
 
     /// Returns `value` unless an earlier row has it.
-    pub(crate) fn insert<T: ToString>(&mut self, row: Row, value: T) -> Result<T, SheetError> {
+    pub(crate) fn insert(&mut self, row: Row, value: T) -> Result<T, SheetError> {
         match *self
             .row_numbers
-            .entry(value.to_string())
+            .entry(value.clone())
             .or_insert(row.number())
         {
             first if first == row.number() => Ok(value),
@@ -173,7 +174,11 @@ pub struct SimilarIds {
 impl SimilarIds {
     /// Adds `id` under `index`, or returns the index of an earlier id that reads the same.
     pub fn insert(&mut self, id: &str, index: usize) -> Result<(), usize> {
-        let keys = derive_keys(id);
+        self.insert_keys(derive_keys(id), index)
+    }
+
+    /// Does [`Self::insert`] for the result of [`derive_keys`].
+    pub(crate) fn insert_keys(&mut self, keys: [String; 2], index: usize) -> Result<(), usize> {
         if let Some(first) = keys.iter().find_map(|key| self.indices.get(key)) {
             return Err(*first);
         }
@@ -188,7 +193,7 @@ impl SimilarIds {
 }
 
 /// One key for both case and shape would equate `I` with `L`, by way of `l`.
-fn derive_keys(id: &str) -> [String; 2] {
+pub(crate) fn derive_keys(id: &str) -> [String; 2] {
     let id: String = id.nfkc().collect();
     [
         reduce_to_shape(&id),

@@ -1,6 +1,6 @@
 //! The exchange's list of carriers.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -11,8 +11,8 @@ use crate::exclusion::{CARRIER_EXCLUSION, ExclusionChecker, MarkFinder};
 use crate::grid::Cell;
 use crate::header::{Header, filter_headers};
 use crate::identifiers::{
-    IdShapes, SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
-    split_tokens,
+    IdShapes, SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, derive_keys,
+    get_manifest_text, split_tokens,
 };
 use crate::ignored::{check_ignored_keys, check_other_worksheets, create_ignored_error};
 use crate::sections::Sections;
@@ -124,21 +124,24 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
         keys.into_iter().map(move |key| (key, number))
     };
     let revocations: HashMap<_, _> = table.rows().flat_map(list_revocations).collect();
-    let invalid_keys = list_invalid_keys(&table);
-    for row in table.rows() {
+    // Decoding ids and keys is most of the work for a large roster, so it uses all cores.
+    let rows = Vec::from_iter(table.rows());
+    let read_id = |row: &Row| get_manifest_text(*row, ID).map(|id| (derive_keys(&id), id));
+    let read_ids: Vec<_> = rows.par_iter().map(read_id).collect();
+    for ((row, id), key) in rows.iter().copied().zip(read_ids).zip(read_keys(&rows)) {
         if errors.is_full() || errors.record(check_not_subtitle(row)).is_none() {
             continue;
         }
-        let id = errors.record(get_manifest_text(row, ID));
-        if let Some(id) = &id
-            && let Err(first) = ids.insert(id, row.number() as usize)
+        let (id_keys, id) = errors.record(id).unzip();
+        if let Some((id_keys, id)) = id_keys.zip(id.as_ref())
+            && let Err(first) = ids.insert_keys(id_keys, row.number() as usize)
         {
             let message = format!(
                 "{id:?} is already in row {first}, or reads the same as the id there; delete the duplicate, or give it a distinct id"
             );
             errors.add(row.create_error(ID, message));
         }
-        let key = errors.record(get_key(row, &invalid_keys).and_then(|key| keys.insert(row, key)));
+        let key = errors.record(key.and_then(|key| keys.insert(row, key)));
         if let Some(number) = key.and_then(|key| revocations.get(&key)) {
             let message = format!(
                 "public_key is among the revoked_keys of row {number}; ask the carrier for a new key"
@@ -317,24 +320,22 @@ fn check_other_status_columns(table: &Table) -> Result<(), SheetError> {
     })
 }
 
-/// Checks the rows' keys on all cores, since that is half of the work for a large roster.
-fn list_invalid_keys(table: &Table) -> HashSet<PublicKey> {
-    let keys = (table.rows()).filter_map(|row| row.get_text(KEY).ok()?.parse::<PublicKey>().ok());
-    (Vec::from_iter(keys).into_par_iter())
-        .filter(|key| !key.is_valid())
-        .collect()
-}
-
-/// The error does not quote the cell, in case it holds a secret key.
-fn get_key(row: Row, invalid_keys: &HashSet<PublicKey>) -> Result<PublicKey, SheetError> {
-    match row.get_text(KEY)?.parse::<PublicKey>() {
-        Ok(key) if !invalid_keys.contains(&key) => Ok(key),
-        Ok(_) => Err(row.create_error(
-            KEY,
-            "public_key is not an Ed25519 key, or is of small order",
-        )),
-        Err(_) => Err(row.create_error(KEY, "public_key is not 64 hexadecimal digits")),
+/// Returns the key of each row. An error does not quote the cell, in case it holds a secret key.
+fn read_keys(rows: &[Row]) -> Vec<Result<PublicKey, SheetError>> {
+    let parse_key = |row: &Row| {
+        (row.get_text(KEY)?.parse())
+            .map_err(|_| row.create_error(KEY, "public_key is not 64 hexadecimal digits"))
+    };
+    let mut results: Vec<Result<PublicKey, _>> = rows.par_iter().map(parse_key).collect();
+    let keys = Vec::from_iter(results.iter().flatten().copied());
+    let parsed = (rows.iter().zip(&mut results)).filter(|(_, result)| result.is_ok());
+    for ((row, result), is_valid) in parsed.zip(PublicKey::check_each(&keys)) {
+        if !is_valid {
+            let message = "public_key is not an Ed25519 key, or is of small order";
+            *result = Err(row.create_error(KEY, message));
+        }
     }
+    results
 }
 
 fn get_revoked_keys(row: Row) -> Result<Vec<PublicKey>, SheetError> {

@@ -9,7 +9,6 @@ use std::num::NonZeroU8;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tally_crypto::PointBytes;
 use tally_crypto::bid::BidLayout;
@@ -19,7 +18,7 @@ pub use self::bidder_list::BidderList;
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
 use crate::encoding::deserialize_bounded;
-use crate::{CarrierIndex, LaneIndex, MaxUnits, Price, Timestamp};
+use crate::{CarrierIndex, LaneIndex, MaxUnits, Price, PublicKey, Timestamp};
 
 /// A lane with its price grid and demand.
 #[derive(
@@ -298,9 +297,9 @@ impl Manifest {
         require!(!carriers.is_empty(), "its roster is omitted");
         let mut carrier_ids = HashSet::with_capacity(carrier_count);
         let mut keys = HashSet::with_capacity(carrier_count);
-        let invalid_index =
-            (carriers.par_iter()).position_first(|carrier| !carrier.public_key.is_valid());
-        for (index, Carrier { id, public_key }) in carriers.iter().enumerate() {
+        let listed_keys = Vec::from_iter(carriers.iter().map(|carrier| carrier.public_key));
+        let verdicts = PublicKey::check_each(&listed_keys);
+        for (Carrier { id, public_key }, is_valid) in carriers.iter().zip(verdicts) {
             require!(!id.is_empty(), "a carrier has an empty id");
             validate_text("carrier id", id)?;
             require!(carrier_ids.insert(id), "carrier {id:?} appears twice");
@@ -309,7 +308,7 @@ impl Manifest {
                 "carrier {id:?} has the key of another carrier"
             );
             require!(
-                invalid_index != Some(index),
+                is_valid,
                 "the key of carrier {id:?} is invalid or of small order"
             );
         }
