@@ -417,7 +417,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                 }
             };
             tokio::select! {
-                result = client.wait_for_round(round, timeout.max(Duration::from_secs(1))) => {
+                result = client.wait_for_terms(round, timeout.max(Duration::from_secs(1))) => {
                     let verified = result.with_context(context)?;
                     let confirmations = verified.certified().keys.statement.confirmations;
                     value["confirmation_count"] = json!(confirmations.len());

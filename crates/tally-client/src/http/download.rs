@@ -105,6 +105,16 @@ impl Client {
         self.get_document(round, "terms", None, decode).await
     }
 
+    /// Repeats [`Self::get_terms`] until it succeeds or `timeout` passes.
+    pub async fn wait_for_terms(
+        &self,
+        round: RoundId,
+        timeout: Duration,
+    ) -> Result<Arc<VerifiedRound>, ClientError> {
+        let decode = |bytes: &[u8]| decode_round(self.committee(), round, bytes).map(Arc::new);
+        (self.get_document(round, "terms", Some(timeout), decode)).await
+    }
+
     /// Returns the roster entry of `key`, or `None` if a weak quorum says that it has none.
     pub async fn find_roster_entry(
         &self,

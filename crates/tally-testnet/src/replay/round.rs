@@ -205,13 +205,13 @@ impl Exchange<'_> {
         Ok(())
     }
 
-    /// Waits for the certified keys of `round`.
+    /// Waits for the certified terms and keys of `round`, which lack its roster.
     pub async fn wait_for_keys(&self, round: RoundId) -> Result<Arc<VerifiedRound>> {
         self.monitor.wait_for_phase(round, Phase::Bidding).await;
         Ok(self
             .monitor
             .client()
-            .wait_for_round(round, Duration::from_secs(120))
+            .wait_for_terms(round, Duration::from_secs(120))
             .await?)
     }
 }

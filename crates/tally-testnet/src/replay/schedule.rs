@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use tally_protocol::{Manifest, RoundId, Timestamp, VerifiedRound};
 
 use super::prepare::{ScheduledSubmission, measure_encryption_rate, prepare_submissions};
@@ -80,13 +80,17 @@ impl Scheduler<'_> {
                     )
                     .await?;
             }
-            let round = self.exchange.wait_for_keys(self.round_id).await?;
-            ensure!(
-                round.manifest().lanes == manifest.lanes
-                    && round.manifest().carriers == manifest.carriers,
-                "round {} has other lanes or carriers than this workload and carrier seed",
-                self.round_id
-            );
+            let terms = self.exchange.wait_for_keys(self.round_id).await?;
+            let mut certified = terms.certified().clone();
+            Arc::make_mut(&mut certified.manifest).carriers = manifest.carriers.clone();
+            let round = (VerifiedRound::new(terms.committee(), certified).ok())
+                .filter(|round| round.manifest().lanes == manifest.lanes);
+            let Some(round) = round.map(Arc::new) else {
+                bail!(
+                    "round {} has other lanes or carriers than this workload and carrier seed",
+                    self.round_id
+                );
+            };
             let key_generation_ms = start.elapsed().as_secs_f64() * 1e3;
             self.progress.set_stage(Stage::Encrypting);
             let submissions = self.encrypt_rows(&round).await?;
