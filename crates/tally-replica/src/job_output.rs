@@ -11,7 +11,7 @@ use crate::execution::{ExecutionOutput, Verdicts};
 use crate::ingress::Screened;
 use crate::job::IntoJobOutput;
 use crate::ledger::{IndexedRoster, VerifiedDealing};
-use crate::log::LoadedRecords;
+use crate::log::{EncodedRecord, LoadedRecords};
 use crate::shard_replica::VerifiedResult;
 use crate::summary::SummaryOutput;
 
@@ -50,6 +50,7 @@ define_output! {
     }
     Coordinator(CoordinatorOutput) {
         FinalPlan(FinalPlan),
+        EncodedRecord(EncodedRecord),
         Dealing(VerifiedDealing),
         Roster(IndexedRoster),
         ManifestCheck(ManifestCheck),

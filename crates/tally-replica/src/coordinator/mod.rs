@@ -224,6 +224,9 @@ impl Coordinator {
             CoordinatorOutput::Keys(output) => {
                 (self.participant).handle_output(context, &self.ledger, secrets, output)
             }
+            CoordinatorOutput::EncodedRecord(record) => {
+                mempool.store_signed_record(context, record.0)
+            }
             CoordinatorOutput::Repair(output) => {
                 self.repair.handle_output(context, secrets, output)
             }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use tally_protocol::{NodeId, NodeSet};
 
 pub(crate) use self::entries::{EntryQueue, Position};
+pub(crate) use self::outbox::EncodedRecord;
 use self::outbox::Outbox;
 use self::quorum::Connectivity;
 use crate::close_view::CloseView;
@@ -130,12 +131,17 @@ impl Log {
             peers,
             mempool,
             consensus,
+            outbox,
             ..
         } = self;
         match message {
             Message::Heartbeat(heartbeat) => peers.handle_heartbeat(context, peer, heartbeat),
             Message::Batch(batch) => {
-                mempool.handle_batch(context, &get_view(context), peers, peer, batch)
+                let is_new_record = batch.record().is_some() && !mempool.contains(&batch.id());
+                mempool.handle_batch(context, &get_view(context), peers, peer, batch.clone());
+                if is_new_record && mempool.contains(&batch.id()) {
+                    outbox.forward_large_record(context, mempool, peer, batch);
+                }
             }
             Message::Acknowledge(message) => {
                 mempool.handle_acknowledgement(context, &get_view(context), peer, &message)
@@ -206,7 +212,7 @@ impl Log {
     pub fn take_synced(&mut self, context: &mut Context, view: &CloseView) -> Option<Arc<Batch>> {
         let batch = self.mempool.take_synced(context, view)?;
         self.add_record(context, &batch);
-        (self.outbox).push_large_record(context, &self.mempool, &batch);
+        (self.outbox).push_large_record(context, &self.mempool, self.peers.live(), &batch);
         Some(batch)
     }
 

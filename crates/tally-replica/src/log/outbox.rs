@@ -3,14 +3,15 @@
 //! A part publishes each record once. If the disk then damages the only copy, the round could wait
 //! indefinitely for a seal or a statement that its author believes to be in transit.
 //!
-//! A manifest can take seconds to reach every peer. Its author's acknowledgement would arrive first, and
-//! each peer would request a second copy. So the author acknowledges it only once a peer has.
+//! A copy of a large manifest for every peer would fill its author's link for seconds, so a few peers
+//! forward it to the others. A sender's acknowledgement would arrive before the copies, and each peer would
+//! request a second one. So a sender acknowledges it only once a peer has.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::{Motion, Record, RecordBody, Signed};
+use tally_protocol::{Committee, Motion, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use crate::context::Context;
 use crate::mempool::Mempool;
@@ -27,11 +28,40 @@ fn is_large(body: &RecordBody) -> bool {
         if matches!(&signed.proposal.motion, Motion::Open(manifest) if manifest.carriers.len() >= MIN_LARGE_ROSTER))
 }
 
+/// Returns the nodes to which `node` forwards a large record of `author`. Counted from the author, the
+/// first √n nodes share the others, so that both hops take equally long.
+fn list_children(committee: &Committee, author: NodeId, node: NodeId) -> NodeSet {
+    let nodes = committee.nodes().iter();
+    let (later, earlier) =
+        (nodes.filter(|other| *other != author)).partition::<Vec<_>, _>(|other| *other > author);
+    let peers = [later, earlier].concat();
+    let (forwarders, others) = peers.split_at(peers.len().isqrt());
+    let Some(index) = forwarders.iter().position(|forwarder| *forwarder == node) else {
+        return NodeSet::default();
+    };
+    (others.iter().skip(index).step_by(forwarders.len()))
+        .copied()
+        .collect()
+}
+
+/// A job's result: a large record of this node.
+pub(crate) struct EncodedRecord(pub Batch);
+
+/// Signs and encodes `body` in a job, since that takes up to 0.2 s for 400,000 carriers.
+fn encode_record(context: &mut Context, body: RecordBody) {
+    let (committee, identity) = (context.committee().clone(), context.config.identity.clone());
+    let (node, round) = (context.node, context.round);
+    context.run_secret_job("encode_record", move |_, _| {
+        let record = Signed::new(&committee, node, &identity, Record { round, body });
+        EncodedRecord(Batch::from_record(record))
+    });
+}
+
 #[derive(Default)]
 pub(crate) struct Outbox {
     records: BTreeMap<BatchId, Arc<Signed<Record>>>,
-    /// The latest large record that is pushed and not acknowledged by this node, and the push's timeout.
-    pushed: Option<(BatchId, Duration)>,
+    /// The large records that are pushed and not acknowledged by this node, with the pushes' timeouts.
+    pushed: BTreeMap<BatchId, Duration>,
 }
 
 impl Outbox {
@@ -47,6 +77,7 @@ impl Outbox {
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
+        live_peers: NodeSet,
         batch: &Arc<Batch>,
     ) {
         if let Some(record) = batch.record()
@@ -54,11 +85,41 @@ impl Outbox {
             && is_large(&record.statement.body)
             && !mempool.availability.is_settled(&batch.id())
         {
-            self.pushed = Some((batch.id(), context.now.monotonic + PUSH_TIMEOUT));
+            (self.pushed).insert(batch.id(), context.now.monotonic + PUSH_TIMEOUT);
             // A node that has lost its disk fetches its own records from those that hold them.
             if (mempool.availability.get_acknowledgers(&batch.id())).is_empty() {
-                context.broadcast(Message::Batch(batch.clone()));
+                let list_children = |peer| list_children(context.committee(), context.node, peer);
+                let served = live_peers
+                    .iter()
+                    .flat_map(|peer| list_children(peer).iter());
+                let recipients = context.peers().difference(served.collect());
+                context.send(recipients, Message::Batch(batch.clone()));
             }
+        }
+    }
+
+    /// Forwards a `batch` from `sender` that has just been stored, if it is a large record of that node.
+    pub fn forward_large_record(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        sender: NodeId,
+        batch: Arc<Batch>,
+    ) {
+        // A record that a node has acknowledged is fetched, and no longer pushed.
+        if (batch.record())
+            .is_some_and(|record| record.signer == sender && is_large(&record.statement.body))
+            && mempool
+                .availability
+                .get_acknowledgers(&batch.id())
+                .is_empty()
+            && !mempool.availability.is_settled(&batch.id())
+            && let children = list_children(context.committee(), sender, context.node)
+            && !children.is_empty()
+        {
+            mempool.withhold_acknowledgement(batch.id());
+            (self.pushed).insert(batch.id(), context.now.monotonic + PUSH_TIMEOUT);
+            context.send(children, Message::Batch(batch));
         }
     }
 
@@ -67,17 +128,18 @@ impl Outbox {
         self.restore_records(context, mempool);
         for body in context.take_records() {
             match is_large(&body) {
-                true => mempool.store_record(context, body),
+                true => encode_record(context, body),
                 false => mempool.publish_record(context, body),
             }
         }
-        if let Some((id, timeout_at)) = self.pushed
-            && (!mempool.availability.get_acknowledgers(&id).is_empty()
-                || context.poll_deadline(Timer::Acknowledgement, timeout_at))
-        {
-            self.pushed = None;
-            mempool.announce_records(context);
-        }
+        self.pushed.retain(|id, timeout_at| {
+            let is_due = !mempool.availability.get_acknowledgers(id).is_empty()
+                || context.poll_deadline(Timer::Acknowledgement, *timeout_at);
+            if is_due {
+                mempool.announce_record(context, *id);
+            }
+            !is_due
+        });
     }
 
     /// Publishes again each unordered record that the disk has lost. It keeps its id, since
@@ -98,9 +160,7 @@ mod tests {
     use super::*;
     use crate::harness::{Harness, ROUND, create_digest, derive_key};
 
-    /// Returns a node that has relayed a large manifest a second ago, and the id of that record.
-    fn relay_large_manifest() -> (Harness, BatchId) {
-        let (mut node, _) = Harness::start_voting();
+    fn create_large_proposal(node: &Harness) -> SignedProposal {
         let create_carrier = |index| Carrier {
             id: String::new(),
             public_key: PublicKey(create_digest(index).0),
@@ -110,20 +170,69 @@ mod tests {
             ..Manifest::default()
         };
         let (round, motion) = (ROUND, Motion::Open(Arc::new(manifest)));
-        let signed =
-            SignedProposal::new(&node.committee, &derive_key(0), Proposal { round, motion });
-        node.sent.clear();
-        node.replica.propose(signed).unwrap();
-        node.poll();
-        node.advance_time(1_000);
+        SignedProposal::new(&node.committee, &derive_key(0), Proposal { round, motion })
+    }
+
+    fn list_large_pushes(node: &Harness) -> Vec<BatchId> {
         let pushed = node.sent.iter().filter_map(|message| match message {
             Message::Batch(batch) if is_large(&batch.record()?.statement.body) => Some(batch.id()),
             _ => None,
         });
-        let [id] = Vec::from_iter(pushed)[..] else {
+        pushed.collect()
+    }
+
+    /// Returns a node that has relayed a large manifest a second ago, and the id of that record.
+    fn relay_large_manifest() -> (Harness, BatchId) {
+        let (mut node, _) = Harness::start_voting();
+        let signed = create_large_proposal(&node);
+        node.sent.clear();
+        node.replica.propose(signed).unwrap();
+        node.poll();
+        while let Some(job) = node.jobs.pop() {
+            let output = job.run(&(), &mut *node.replica.context.rng);
+            (node.replica).handle_event(node.now, crate::Event::JobDone(output));
+        }
+        node.poll();
+        node.advance_time(1_000);
+        let [id] = list_large_pushes(&node)[..] else {
             panic!("expected one push of the manifest");
         };
         (node, id)
+    }
+
+    #[test]
+    fn every_peer_gets_one_copy_and_no_node_sends_more_than_four() {
+        let committee = Harness::start_voting().0.committee;
+        for author in committee.nodes().iter() {
+            let lists =
+                (committee.nodes().iter()).map(|node| list_children(&committee, author, node));
+            let lists = Vec::from_iter(lists.filter(|children| !children.is_empty()));
+            assert_eq!(Vec::from_iter(lists.iter().map(|list| list.len())), [4; 4]);
+            let served = lists.into_iter().fold(NodeSet::default(), NodeSet::union);
+            assert!(served.len() == 16 && !served.contains(author));
+            let list_own = |node| list_children(&committee, author, node);
+            assert!(served.iter().all(|node| list_own(node).is_empty()));
+        }
+    }
+
+    #[test]
+    fn only_a_forwarder_passes_on_the_authors_copy_and_delays_its_acknowledgement() {
+        for (author, sender, is_forwarded) in [(21, 21, true), (21, 5, false), (2, 2, false)] {
+            let (mut node, _) = Harness::start_voting();
+            let (round, body) = (ROUND, RecordBody::Propose(create_large_proposal(&node)));
+            let batch = Arc::new(Batch::from_record(
+                node.sign(author, Record { round, body }),
+            ));
+            for _ in 0..2 {
+                node.receive(sender, Message::Batch(batch.clone()));
+                node.advance_time(200);
+            }
+            assert_eq!(list_large_pushes(&node).len(), usize::from(is_forwarded));
+            assert_eq!(has_acknowledged(&node, batch.id()), !is_forwarded);
+            node.acknowledge(6..=6, batch.id());
+            node.advance_time(200);
+            assert!(has_acknowledged(&node, batch.id()));
+        }
     }
 
     fn has_acknowledged(node: &Harness, id: BatchId) -> bool {

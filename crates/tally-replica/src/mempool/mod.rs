@@ -87,7 +87,7 @@ pub(crate) struct Mempool {
     required: HashSet<BatchId>,
     /// The batches that are fetched only because a client has asked.
     expedited: HashSet<BatchId>,
-    /// This node's stored records that it does not acknowledge yet, oldest first.
+    /// The stored records that this node does not acknowledge yet, oldest first.
     unannounced: Vec<BatchId>,
     last_timely_sync: Duration,
     /// The same for the batches of each origin.
@@ -297,12 +297,35 @@ impl Mempool {
         self.unannounced.extend(batch.map(|batch| batch.id()));
     }
 
+    /// Does [`Self::store_record`] for a record that is signed already.
+    pub fn store_signed_record(&mut self, context: &mut Context, batch: Batch) {
+        let batch = self.store_own(context, batch);
+        self.unannounced.extend(batch.map(|batch| batch.id()));
+    }
+
+    /// Treats a peer's record `id`, which is not synced yet, like one of [`Self::store_record`].
+    pub fn withhold_acknowledgement(&mut self, id: BatchId) {
+        self.unannounced.push(id);
+    }
+
     /// Acknowledges the records of [`Self::store_record`], so that peers fetch them.
     pub fn announce_records(&mut self, context: &Context) {
-        for id in std::mem::take(&mut self.unannounced) {
-            if self.store.is_synced(context, &id) && !self.availability.is_settled(&id) {
-                self.acknowledger.add_synced(id, context.now.monotonic);
-            }
+        for id in self.unannounced.clone() {
+            self.announce_record(context, id);
+        }
+    }
+
+    /// Does [`Self::announce_records`] for record `id` alone.
+    pub fn announce_record(&mut self, context: &Context, id: BatchId) {
+        if self
+            .unannounced
+            .extract_if(.., |other| *other == id)
+            .count()
+            > 0
+            && self.store.is_synced(context, &id)
+            && !self.availability.is_settled(&id)
+        {
+            self.acknowledger.add_synced(id, context.now.monotonic);
         }
     }
 
