@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Read;
+use std::num::NonZeroU8;
 use std::sync::Arc;
 
 use tally_crypto::PointBytes;
@@ -205,10 +206,13 @@ impl<'a> RecordState<'a> {
     }
 
     fn apply_delegation(&mut self, node: NodeId, delegation: &Delegation) -> Result<(), String> {
-        let manifest = self.manifest.as_ref().ok_or("precedes the manifest")?;
-        let shard_count = manifest.shard_count;
+        let manifest = self.manifest.as_ref();
+        let shard_count = manifest.map_or(NonZeroU8::MIN, |manifest| manifest.shard_count);
         let keys = (delegation.verify(self.committee, self.round_id, node, shard_count))
-            .ok_or_else(|| format!("does not verify for a shard_count of {shard_count}"))?;
+            .ok_or_else(|| match manifest {
+                Some(_) => format!("does not verify for a shard_count of {shard_count}"),
+                None => "precedes the manifest, and does not verify for every shard".to_owned(),
+            })?;
         match self.shard_keys.insert(node, keys) {
             Some(_) => Err("is its second one".to_owned()),
             None => Ok(()),
@@ -388,7 +392,11 @@ impl<'a> RecordState<'a> {
             return Err(report_round(cause.to_owned()));
         }
         for (node, keys) in self.committee.nodes().iter().zip(&certified.shard_keys) {
-            if keys != self.shard_keys.get(&node).map_or(&[][..], Vec::as_slice) {
+            let delegated = self.shard_keys.get(&node).into_iter().flatten();
+            if !keys
+                .iter()
+                .eq(delegated.take(round.shard_count().get().into()))
+            {
                 let cause = "its certified shard keys are not those that it delegated";
                 return Err(report_node(node, cause));
             }

@@ -292,6 +292,7 @@ mod tests {
     #[test]
     fn node_is_not_ready_with_a_stalled_disk_or_without_a_needed_share() {
         let config = Config {
+            has_machines: false,
             committee: create_committee(&[1, 2], 1),
             identity: create_key(1),
             policy: Policy::default(),

@@ -184,6 +184,7 @@ fn every_stored_record_loads() {
         state.commits.pop();
         let config = Config {
             committee: committee.clone(),
+            has_machines: false,
             identity,
             policy: config.policy,
             limits: config.limits,

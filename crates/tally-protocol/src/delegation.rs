@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::Zeroizing;
 
 use crate::encoding::hash;
-use crate::{Committee, Digest, NodeId, PublicKey, RoundId, ShardIndex, Signature, SigningKey};
+use crate::{
+    Committee, Digest, Manifest, NodeId, PublicKey, RoundId, ShardIndex, Signature, SigningKey,
+};
 
 /// One key of a node for each shard, each with a proof of possession.
 ///
@@ -31,7 +33,11 @@ impl Delegation {
         Self(keys.collect())
     }
 
-    /// Returns the keys, if `node` has proved one for each of at least two shards.
+    /// The `shard_count` of a delegation that precedes the manifest, and so fits every round.
+    pub const EARLY_SHARD_COUNT: NonZeroU8 = NonZeroU8::new(Manifest::MAX_SHARDS).unwrap();
+
+    /// Returns the keys, if `node` has proved [`Self::EARLY_SHARD_COUNT`] of them, or one for each of at
+    /// least two shards. Without a manifest, `shard_count` is 1.
     pub fn verify(
         &self,
         committee: &Committee,
@@ -43,8 +49,9 @@ impl Delegation {
             let digest = hash_possession(committee, round, node, ShardIndex(shard));
             key.is_valid() && key.verify(&digest, proof)
         };
-        let is_valid = shard_count.get() > 1
-            && self.0.len() == usize::from(shard_count.get())
+        let counts = [shard_count, Self::EARLY_SHARD_COUNT].map(|count| usize::from(count.get()));
+        let is_valid = self.0.len() > 1
+            && counts.contains(&self.0.len())
             && self.0.iter().zip(0..).all(is_proved);
         is_valid.then(|| self.0.iter().map(|(key, _)| *key).collect())
     }

@@ -22,6 +22,9 @@ pub struct Config {
     pub worker_count: usize,
     /// The curve arithmetic. It affects only speed, so nodes need not agree on it.
     pub backend: Backend,
+    /// Whether the firm has further machines. It then delegates their keys at the start of each round, so
+    /// that they can run their shards even if this node misses the key generation.
+    pub has_machines: bool,
 }
 
 /// The rules by which a node approves the exchange's proposals without its operator.

@@ -188,6 +188,12 @@ impl Simulation<'_> {
         };
         Config {
             committee: self.committee.clone(),
+            has_machines: id.node.0 % 2 == 1
+                && self
+                    .scenario
+                    .rounds
+                    .iter()
+                    .any(|plan| plan.shard_count.get() > 1),
             identity,
             policy: Policy {
                 min_bids: MIN_BIDS,

@@ -12,6 +12,9 @@ from ..round import VerifiedRound, build_layout, get_shard_count
 from .proposals import Terms
 from .records import select_records
 
+# A delegation with a key for every possible shard can precede the manifest.
+_UNIVERSAL_KEY_COUNT = 16
+
 
 @dataclass(frozen=True)
 class KeyGeneration:
@@ -77,13 +80,15 @@ def _check_delegations(
     shard_keys: dict[int, list[bytes]] = {}
     for index, node, body in select_records(records, Delegate):
         subject = f"delegation of node {node}"
-        if terms.manifest is None or index < terms.open_record_index:
+        key_count = len(body.keys)
+        is_universal = key_count == _UNIVERSAL_KEY_COUNT
+        if not is_universal and (terms.manifest is None or index < terms.open_record_index):
             raise InvalidArchiveError("3.11", subject, "no Open proposal precedes it")
         with attribute_errors("3.11", subject):
-            key_count, shard_count = len(body.keys), get_shard_count(terms.manifest)
+            shard_count = 1 if terms.manifest is None else get_shard_count(terms.manifest)
             require(node not in shard_keys, "it is the node's second delegation")
             require(
-                key_count == shard_count > 1,
+                is_universal or key_count == shard_count > 1,
                 f"it has {key_count} keys, and shard_count is {shard_count}",
             )
             for shard, each in enumerate(body.keys):
@@ -92,7 +97,7 @@ def _check_delegations(
                     is_valid_key(each.key) and is_valid_signature(each.key, digest, each.proof),
                     f"the key or proof of shard {shard} is invalid",
                 )
-        shard_keys[node] = [each.key for each in body.keys]
+        shard_keys[node] = [each.key for each in body.keys[:shard_count]]
     return shard_keys
 
 

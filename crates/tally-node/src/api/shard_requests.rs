@@ -31,6 +31,8 @@ pub(super) enum ShardQuery {
     Batches(RoundId, BatchQuery),
     /// A `ShardState`.
     Update(ShardUpdate),
+    /// The same for a further machine's own directories. It ignores the shard.
+    MachineUpdate(ShardUpdate),
 }
 
 /// The encoded reply, or the message of an error.
@@ -92,6 +94,12 @@ impl Api {
                     self.answer_batch_query(round, batches, query).await
                 }
                 ShardQuery::Update(update) => Ok(encode(&self.apply_update(shard, update).await?)),
+                ShardQuery::MachineUpdate(update) => {
+                    let inventory = self.inventory.clone();
+                    Ok(encode(
+                        &run_blocking(move || inventory.apply_update(&update)).await?,
+                    ))
+                }
             }
         };
         answer.await.map_err(|error| error.0.message)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use futures_util::future::join_all;
+use tally_protocol::encoding::encode;
 use tally_protocol::{Manifest, ShardIndex};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -32,14 +33,10 @@ impl Api {
             if api.shards.get_slot(shard).is_none() && !update.is_empty() {
                 api.shards.slot_opener.get().inspect(|open| open(shard));
             }
-            let state = match api.get_shard_slot(shard) {
+            Ok(match api.get_shard_slot(shard) {
                 Err(_) if update.is_empty() => ShardState::default(),
                 slot => slot?.inventory.apply_update(&update)?,
-            };
-            if api.role.identity().is_none() {
-                api.inventory.apply_update(&update)?;
-            }
-            Ok(state)
+            })
         })
         .await
     }
@@ -52,7 +49,7 @@ impl Api {
             return inventory.record_shard_state(shard, Ok(ShardState::default()));
         }
         let exchange = async {
-            let update = run_blocking(move || inventory.create_update(shard)).await?;
+            let update = run_blocking(move || inventory.create_update(Some(shard))).await?;
             self.ask_shard(shard, ShardQuery::Update(update)).await
         };
         let state = match tokio::time::timeout(UPDATE_TIMEOUT, exchange).await {
@@ -64,9 +61,23 @@ impl Api {
         self.inventory.record_shard_state(shard, state);
     }
 
+    /// Updates every further machine, also one without a shard. Its retention needs to know of exports.
+    async fn update_machines(&self) {
+        let (links, inventory) = (self.firm.list_machine_links(), self.inventory.clone());
+        if !links.is_empty()
+            && let Ok(update) = run_blocking(move || inventory.create_update(None)).await
+        {
+            let request = encode(&(ShardIndex::default(), ShardQuery::MachineUpdate(update)));
+            let calls = links.iter().map(|link| link.call(request.clone()));
+            // The next update repeats this one.
+            _ = tokio::time::timeout(UPDATE_TIMEOUT, join_all(calls)).await;
+        }
+    }
+
     async fn update_shards(self: &Arc<Self>) {
         let shards = (0..Manifest::MAX_SHARDS).map(ShardIndex);
-        join_all(shards.map(|shard| self.update_shard(shard))).await;
+        let updates = join_all(shards.map(|shard| self.update_shard(shard)));
+        tokio::join!(updates, self.update_machines());
     }
 
     /// Names a part of an ended round that this node is still restoring. A further machine considers only

@@ -44,6 +44,7 @@ impl Client {
         };
         let config = Config {
             committee: chain.get_round_committee(round).without_chain(),
+            has_machines: false,
             identity,
             policy: Policy::default(),
             limits: Limits {

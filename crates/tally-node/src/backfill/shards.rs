@@ -50,8 +50,8 @@ struct RoundUpdate {
     checkpoint: Option<Certificate<Checkpoint>>,
     end_time: Timestamp,
     is_exported: bool,
-    /// The seed of the shard's signing key.
-    seed: [u8; 32],
+    /// The seed of the shard's signing key, unless the update is for a whole machine.
+    seed: Option<[u8; 32]>,
 }
 
 impl ShardUpdate {
@@ -94,10 +94,12 @@ impl Inventory {
         !self.list_rounds_with_shard(shard).is_empty()
     }
 
-    pub fn create_update(&self, shard: ShardIndex) -> Result<ShardUpdate> {
+    /// Returns the update for `shard`, or for a further machine's own directories. That has every round
+    /// with several shards, since the machine may still have the bids of any shard.
+    pub fn create_update(&self, shard: Option<ShardIndex>) -> Result<ShardUpdate> {
         let identity = (self.identity.as_ref()).context("only a coordinator updates shards")?;
         let (storage, chain, mut rounds) = (&self.storage, self.storage.get_chain(), Vec::new());
-        for round in self.list_rounds_with_shard(shard) {
+        for round in self.list_rounds_with_shard(shard.unwrap_or_default()) {
             let checkpoint = storage.get_checkpoint(round);
             if checkpoint.is_some() || storage.is_abandoned(round) {
                 let committee = chain.get_round_committee(round);
@@ -106,7 +108,9 @@ impl Inventory {
                     checkpoint,
                     end_time: self.get_end_time(round),
                     is_exported: storage.is_exported(round)?,
-                    seed: *derive_delegated_key(committee, round, identity, shard).as_seed(),
+                    seed: shard.map(|shard| {
+                        *derive_delegated_key(committee, round, identity, shard).as_seed()
+                    }),
                 });
             }
         }
@@ -170,8 +174,8 @@ impl Inventory {
             }
             _ => {}
         }
-        if storage.shard().is_some() {
-            storage.store_shard_key(round, &SigningKey::from_seed(&ended.seed))?;
+        if let Some(seed) = &ended.seed {
+            storage.store_shard_key(round, &SigningKey::from_seed(seed))?;
         }
         storage.add_round(round)?;
         if ended.is_exported && !storage.is_exported(round)? {

@@ -38,7 +38,7 @@ use crate::admin::MachineStatus;
 use crate::config::NodeConfig;
 use crate::host::Log;
 use crate::inbox::{Inbox, Input, Priority};
-use crate::shards::Shards;
+use crate::shards::{ShardLink, Shards};
 use crate::transport::Endpoint;
 
 /// Which shards run where, and with which keys.
@@ -153,6 +153,11 @@ impl Firm {
     /// Returns the linked processes of this firm, with the latest status of each further machine.
     pub fn list_links(&self) -> BTreeMap<PublicKey, Option<MachineStatus>> {
         self.links.lock().clone()
+    }
+
+    /// Returns a link to each further machine of the configuration.
+    pub fn list_machine_links(&self) -> Vec<Arc<dyn ShardLink>> {
+        Vec::from_iter(self.callers.values().map(|caller| caller.clone() as _))
     }
 
     /// Returns each further machine's file of timings for `round`, unless it does not answer.

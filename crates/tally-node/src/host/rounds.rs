@@ -51,6 +51,7 @@ impl Host {
         let config = &self.firm.config;
         Ok(Config {
             committee: self.firm.committee.clone().without_chain(),
+            has_machines: !config.machines.is_empty(),
             identity,
             policy: config.policy.clone(),
             limits: config.limits.clone(),

@@ -206,8 +206,9 @@ impl Participant {
     /// Publishes the keys of this node's shard replicas. Returns `false` while the log lacks them.
     fn delegate_keys(&mut self, context: &mut Context, ledger: &Ledger) -> bool {
         let (node, state) = (context.node, &ledger.key_generation);
+        let early_count = (context.config.has_machines).then_some(Delegation::EARLY_SHARD_COUNT);
         let Some(shard_count) = (ledger.terms.as_ref())
-            .map(|terms| terms.manifest.shard_count)
+            .map_or(early_count, |terms| Some(terms.manifest.shard_count))
             .filter(|count| count.get() > 1 && !state.delegations.contains_key(&node))
         else {
             return true;

@@ -10,7 +10,7 @@
 //! 4. Once every recipient has confirmed the candidate set, or a quorum has and the wait has timed
 //!    out, the keys are final.
 //!
-//! In a round with shards, a node's first valid delegation counts if it precedes the final keys. A node
+//! A node's first valid delegation counts if it precedes the final keys. In a round with shards, a node
 //! confirms only after that, so every honest node that confirms has delegated keys.
 //!
 //! A wait has timed out when 7 nodes have said so, so no malicious node can cut it short.
@@ -20,6 +20,7 @@
 //! log, and from then on nothing restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 use std::sync::Arc;
 
 use tally_crypto::PointBytes;
@@ -88,22 +89,23 @@ impl KeyGeneration {
     pub(super) fn add_delegation(
         &mut self,
         context: &Context,
-        terms: &Terms,
+        terms: Option<&Terms>,
         (node, position): (NodeId, Position),
         delegation: &Delegation,
     ) -> bool {
         if self.keys.is_some() || self.delegations.contains_key(&node) {
             return false;
         }
-        let shard_count = terms.manifest.shard_count;
+        let shard_count = terms.map_or(NonZeroU8::MIN, |terms| terms.manifest.shard_count);
         let keys = delegation.verify(context.committee(), context.round, node, shard_count);
         keys.is_some_and(|keys| self.delegations.insert(node, (keys, position)).is_none())
     }
 
     fn list_shard_keys(&self, committee: &Committee, terms: &Terms) -> Vec<Vec<PublicKey>> {
-        let get_keys = |node| self.delegations.get(&node).map(|(keys, _)| keys.clone());
+        let shard_count = usize::from(terms.manifest.shard_count.get());
+        let get_keys = |node| Some(self.delegations.get(&node)?.0[..shard_count].to_vec());
         (committee.nodes().iter())
-            .filter(|_| terms.manifest.shard_count.get() > 1)
+            .filter(|_| shard_count > 1)
             .map(|node| get_keys(node).unwrap_or_default())
             .collect()
     }

@@ -253,9 +253,8 @@ impl Ledger {
                 None => return false,
             },
             RecordBody::Delegate(delegation) => {
-                is_archived = (self.terms.as_ref()).is_some_and(|terms| {
-                    keys.add_delegation(context, terms, (node, position), delegation)
-                })
+                let terms = self.terms.as_ref();
+                is_archived = keys.add_delegation(context, terms, (node, position), delegation)
             }
             RecordBody::RestartKeyGeneration(attempt) => {
                 keys.add_restart_request(context.committee(), node, *attempt)

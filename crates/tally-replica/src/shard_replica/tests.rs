@@ -34,6 +34,7 @@ impl ShardNode {
         };
         let config = Config {
             identity: round.derive_shard_key(&derive_key(1), SHARD),
+            has_machines: false,
             ..harness.replica.context.config
         };
         let rng = Box::new(rand_chacha::ChaCha8Rng::seed_from_u64(0));

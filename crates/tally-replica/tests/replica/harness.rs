@@ -65,6 +65,7 @@ impl Harness {
         let committee = Committee::new(file).expect("the committee is valid");
         let config = Config {
             committee: committee.clone(),
+            has_machines: false,
             identity: derive_key(1),
             policy: tally_replica::Policy::for_tests(),
             limits,

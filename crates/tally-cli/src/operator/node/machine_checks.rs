@@ -61,11 +61,11 @@ fn check_machine(machine: &MachineReport, threshold: usize, expected_bytes: u64)
     )
 }
 
-/// Warns about slots on this machine's disk whose shards another machine has. Retention ignores them.
+/// Warns about slots on this machine's disk whose shards another machine has.
 pub fn check_slots(setup: &NodeSetup) -> anyhow::Result<Option<Check>> {
     let shards = setup.list_unused_slots()?;
     let detail = format!(
-        "another machine runs {}; once it is ready, delete each shard-N from both directories here",
+        "another machine runs {}; retention deletes the old bids here, or once that machine is ready, delete each shard-N from both directories",
         format_shards(&shards)
     );
     Ok((!shards.is_empty()).then(|| Check::new("unused slots", Severity::Warning, detail)))

@@ -72,6 +72,13 @@ pub struct Bidder {
 
 impl Network {
     pub async fn start() -> Self {
+        let mut network = Self::new();
+        network.start_all().await;
+        network
+    }
+
+    /// Starts no process.
+    pub fn new() -> Self {
         let (mut nodes, ports) = (TestCommittee::new(), reserve_ports(12).unwrap());
         let mut machine_configs = Vec::new();
         for (index, [peer, api, admin]) in ports.as_chunks().0.iter().enumerate() {
@@ -100,16 +107,14 @@ impl Network {
         let pem = nodes.committee.file().members[3].api_certificate.as_ref();
         let certificate = reqwest::Certificate::from_pem(pem.unwrap().as_bytes()).unwrap();
         let http = create_http_client().tls_certs_only([certificate]);
-        let mut network = Self {
+        Self {
             machines: Machines(Default::default()),
             nodes,
             // A pooled connection would outlast a restart of its process.
             http: http.pool_max_idle_per_host(0).build().unwrap(),
             machine_configs,
             _ports: ports,
-        };
-        network.start_all().await;
-        network
+        }
     }
 
     pub fn get_config(&mut self, (index, is_machine): Process) -> &mut NodeConfig {

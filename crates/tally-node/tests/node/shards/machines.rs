@@ -12,11 +12,12 @@ use tally_protocol::api::timings::RoundTimings;
 use tally_protocol::key_file::{create_key_file, encode_key};
 use tally_protocol::{
     ItemKind, Manifest, Motion, NodeId, RoundId, ShardIndex, Submission, VerifiedRound,
+    derive_delegated_key,
 };
 use tally_testnet::local::reserve_ports;
 
 use super::fixture::*;
-use super::{HOUR, SECOND, audit_archives};
+use super::{HOUR, SECOND, audit_archives, has_batches, mark_exported};
 use crate::committee::{BIDDING_PERIOD, EXCHANGE, TIMEOUT, create_key, wait_until};
 use crate::rounds::{create_manifest, propose_motion};
 
@@ -266,9 +267,32 @@ async fn machine_with_an_empty_disk_and_new_addresses_rejoins_during_a_round() {
 }
 
 #[tokio::test]
-async fn firm_that_missed_the_key_generation_runs_every_shard_on_its_coordinator() {
+async fn firm_that_missed_the_key_generation_keeps_its_shard_on_its_machine() {
     let mut network = Network::start().await;
+    let committee = network.nodes.committee.clone();
+    let key = derive_delegated_key(&committee, RoundId(1), &create_key(1), ShardIndex(1));
+    for index in 1..4 {
+        let directory = network.get_config((index, false)).data_directory.clone();
+        wait_until(async || contains_bytes(&directory, &key.public_key().0)).await;
+    }
     network.stop_process(COORDINATOR);
+    let round = open_round(&network, RoundId(1)).await;
+    let confirmations = round.certified().keys.statement.confirmations;
+    assert!(round.has_delegated_keys(NodeId(1)) && !confirmations.contains(NodeId(1)));
+    network.stop_process((1, true));
+    network.start_process(COORDINATOR);
+    wait_for_shards(&mut network, COORDINATOR, &[0, 2]).await;
+    wait_for_shards(&mut network, MACHINE, &[1]).await;
+    check_receipt(&network, MACHINE, &round, 1).await;
+    check_stored_keys(&mut network, &round, &[1]);
+}
+
+#[tokio::test]
+async fn firm_that_was_absent_since_the_start_of_the_round_runs_every_shard_on_its_coordinator() {
+    let mut network = Network::new();
+    for process in list_processes().filter(|process| *process != COORDINATOR) {
+        network.start_process(process);
+    }
     let round = open_round(&network, RoundId(1)).await;
     assert!(!round.has_delegated_keys(NodeId(1)));
     network.stop_process((1, true));
@@ -278,6 +302,27 @@ async fn firm_that_missed_the_key_generation_runs_every_shard_on_its_coordinator
     network.wait_until_ready(MACHINE).await;
     assert!(list_running_shards(&mut network, MACHINE).await.is_empty());
     check_stored_keys(&mut network, &round, &[]);
+}
+
+#[tokio::test]
+async fn retention_deletes_the_bids_on_a_machine_that_has_lost_its_last_shard() {
+    let mut network = Network::start().await;
+    network.open_round(BIDDING_PERIOD, SECOND).await;
+    network.wait_for_second_round().await;
+    for process in [COORDINATOR, MACHINE] {
+        network.stop_process(process);
+    }
+    network.get_config(COORDINATOR).shard_machines = vec![1, 1, 1];
+    network.get_config(MACHINE).retention.period_days = 0;
+    for process in [COORDINATOR, MACHINE] {
+        network.start_process(process);
+    }
+    let restored = (network.get_config(COORDINATOR).data_directory).join("shard-1/round-1");
+    wait_until(async || restored.exists()).await;
+    network.wait_until_ready(COORDINATOR).await;
+    assert!(has_batches(&mut network, 0, 1));
+    mark_exported(&network).await;
+    wait_until(async || !has_batches(&mut network, 0, 1)).await;
 }
 
 #[tokio::test]

@@ -96,6 +96,21 @@ async fn get_participation(network: &Network) -> Result<Participation, ErrorCode
     Ok(serde_json::from_slice(&bytes).unwrap())
 }
 
+/// Tells the first coordinator that round 1 is exported.
+async fn mark_exported(network: &Network) {
+    let command = Command::MarkExported {
+        round: RoundId(1),
+        location: "memory".to_owned(),
+    };
+    let signed = Signed::new(&network.nodes.committee, NodeId(1), &create_key(1), command);
+    let request = network
+        .http
+        .post(network.nodes.get_admin_url(0, "/commands"));
+    send_request(request.body(encode_versioned(&signed)))
+        .await
+        .unwrap();
+}
+
 fn has_batches(network: &mut Network, index: usize, shard: u8) -> bool {
     let directory = network.get_round_directory(index, ShardIndex(shard));
     (fs::read_dir(directory).unwrap()).any(|entry| {
@@ -275,17 +290,7 @@ async fn archives_join_all_shards_until_retention_deletes_every_slots_bids() {
         status.disk.stored_rounds[0].batch_bytes
     };
     assert!((0..SHARD_COUNT).all(|shard| has_batches(&mut network, 0, shard)));
-    let command = Command::MarkExported {
-        round: RoundId(1),
-        location: "memory".to_owned(),
-    };
-    let signed = Signed::new(&network.nodes.committee, NodeId(1), &create_key(1), command);
-    let request = network
-        .http
-        .post(network.nodes.get_admin_url(0, "/commands"));
-    send_request(request.body(encode_versioned(&signed)))
-        .await
-        .unwrap();
+    mark_exported(&network).await;
     wait_until(async || get_stored_size(&network).await == 0).await;
     for shard in 0..SHARD_COUNT {
         assert!(!has_batches(&mut network, 0, shard) && has_batches(&mut network, 1, shard));
