@@ -16,6 +16,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     file.first_round = RoundId(1);
     let committee = Committee::new(file).expect("only a key was replaced");
     let config = Config {
+        has_machines: false,
         committee,
         identity,
         policy: Default::default(),

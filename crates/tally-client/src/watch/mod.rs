@@ -49,6 +49,10 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// A running node reports the close within a second. After this time without that, a second one is asked.
+const CLOSE_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// From then until the result, the pages of failed nodes move within this fraction of a whole crowd's spread.
+const CLOSE_SPREAD_DIVISOR: u32 = 16;
 /// While declarations wait, this many checks fit into a claim period, so that the faulty nodes can hide
 /// less than half of it. Their interval is at least [`MIN_CLAIM_CHECK_INTERVAL`].
 const CLAIM_CHECK_COUNT: u32 = 16;
@@ -311,7 +315,13 @@ impl Watch {
 
     /// Returns when a page reconnects whose node has failed, as a whole crowd then does.
     fn draw_reconnect_time(&self, now: Duration, health: &mut HealthTable) -> Duration {
-        self.draw_connection_time(now, health, RECONNECT_DELAY)
+        match self.accepted.map(|status| status.phase) {
+            Some(Phase::Closing | Phase::Decrypting) => {
+                let spread = self.get_connection_spread() / CLOSE_SPREAD_DIVISOR;
+                now + health.draw_delay(spread.max(RECONNECT_DELAY))
+            }
+            _ => self.draw_connection_time(now, health, RECONNECT_DELAY),
+        }
     }
 
     /// Returns when, from `now` on, a page opens a connection that a whole crowd opens.
@@ -385,6 +395,15 @@ impl Watch {
             };
             let interval = (interval + spread).min(self.get_max_check_interval());
             self.next_check_at = self.next_check_at.min(due_at.max(now) + interval);
+            if now < due_at
+                && self
+                    .accepted
+                    .is_some_and(|status| status.phase == Phase::Bidding)
+            {
+                let spread = health.draw_delay(self.get_connection_spread() / CLOSE_SPREAD_DIVISOR);
+                self.next_check_at =
+                    (self.next_check_at).min(due_at + CLOSE_REPORT_TIMEOUT + spread);
+            }
         }
     }
 
@@ -498,9 +517,11 @@ impl Watch {
             && withdrawn_count > self.get_activity().withdrawn_lanes.len()
         {
             self.schedule_quorum_read(now, health);
-            self.next_read_at = self
-                .next_read_at
-                .max(Some(self.draw_reconnect_time(now, health)));
+            self.next_read_at = self.next_read_at.max(Some(self.draw_connection_time(
+                now,
+                health,
+                RECONNECT_DELAY,
+            )));
         }
         if let Some((home, known)) = &mut self.home
             && *home == node
@@ -525,6 +546,8 @@ impl Watch {
                 health.demote_node(doubtful, now);
             }
             health.prefer_node(node);
+            // The delay after the failure of the previous node only spreads new connections.
+            self.next_poll_at = self.next_poll_at.min(now + POLL_INTERVAL);
         }
     }
 

@@ -76,9 +76,47 @@ fn page_at_a_paused_node_gets_the_result_although_its_second_node_is_down() {
     assert_eq!(harness.operation.status().unwrap().phase, Phase::Claiming);
 }
 
+#[test]
+fn page_of_a_crowd_has_the_result_at_once_although_its_node_fails_around_the_close() {
+    let delay_result = |_, status: &mut NodeStatus| {
+        if status.phase == Phase::Claiming {
+            (status.phase, status.claim_deadline) = (Phase::Closing, None);
+        }
+    };
+    // Whether the node is down or paused, and from when.
+    let faults = [
+        ([false, false], CLOSE),
+        ([false, true], CLOSE - ms(5_000)),
+        ([true, false], CLOSE - ms(2_000)),
+        ([true, false], CLOSE + ms(1_000)),
+    ];
+    for (seed, (kinds, start)) in (0..40).zip(faults.into_iter().cycle()) {
+        let mut harness = open_crowded_round(seed);
+        harness.watch_until(start, NodeSet::default(), |_, _| {});
+        let [down, paused] =
+            kinds.map(|is_set| NodeSet::from_iter(is_set.then_some(harness.first_node)));
+        harness.watch_with_paused_nodes(CLOSE + ms(5_000), down, paused, delay_result);
+        harness.watch_with_paused_nodes(CLOSE + ms(5_600), down, paused, |_, _| {});
+        let actual = (
+            harness.operation.status().unwrap().phase,
+            harness.contacted.len(),
+        );
+        let expected = (Phase::Claiming, 1 + down.union(paused).len());
+        assert_eq!(actual, expected, "seed {seed}");
+    }
+}
+
+/// Returns the earliest of several pages' phases 20 s after the close.
+fn get_phase_behind_paused_nodes(paused_count: usize) -> Option<Phase> {
+    (1..=32)
+        .map(|seed| watch_behind_paused_nodes(seed, paused_count))
+        .min()
+}
+
 /// Returns a page's phase 20 s after the close, if the first `paused_count` nodes of its order pause before it.
-fn get_phase_behind_paused_nodes(paused_count: usize) -> Phase {
-    let mut harness = Harness::start_watch(Timestamp(0));
+fn watch_behind_paused_nodes(seed: u64, paused_count: usize) -> Phase {
+    let mut harness =
+        Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
     let order = harness.health.rank_nodes(ms(0));
     harness.open_round(CLOSE - ms(500), |_, _| {});
     let paused = order[..paused_count].iter().copied().collect();
@@ -87,8 +125,8 @@ fn get_phase_behind_paused_nodes(paused_count: usize) -> Phase {
 }
 
 #[test]
-fn page_behind_four_paused_nodes_gets_the_result_within_20_seconds() {
-    assert_eq!(get_phase_behind_paused_nodes(4), Phase::Claiming);
+fn page_behind_five_paused_nodes_gets_the_result_within_20_seconds() {
+    assert_eq!(get_phase_behind_paused_nodes(5), Some(Phase::Claiming));
 }
 
 #[test]
@@ -96,7 +134,7 @@ fn page_behind_four_paused_nodes_gets_the_result_within_20_seconds() {
 fn known_issue_page_behind_seven_paused_nodes_gets_the_result_after_20_seconds() {
     assert_eq!(
         get_phase_behind_paused_nodes(7),
-        Phase::Claiming,
+        Some(Phase::Claiming),
         "known issue: a page asks only four further nodes at a time"
     );
 }
