@@ -1,7 +1,9 @@
 //! The rules for a manifest's identifiers, texts and row counts, checked by cell.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::hash::Hash;
+use std::sync::LazyLock;
 
 use tally_protocol::Manifest;
 use unicode_normalization::UnicodeNormalization;
@@ -194,7 +196,10 @@ impl SimilarIds {
 
 /// One key for both case and shape would equate `I` with `L`, by way of `l`.
 pub(crate) fn derive_keys(id: &str) -> [String; 2] {
-    let id: String = id.nfkc().collect();
+    let id = match id.is_ascii() {
+        true => Cow::from(id),
+        false => Cow::from(String::from_iter(id.nfkc())),
+    };
     [
         reduce_to_shape(&id),
         reduce_to_shape(&trim_leading_zeros(&id.to_uppercase())),
@@ -212,6 +217,21 @@ fn trim_leading_zeros(id: &str) -> String {
     [prefix, number].concat()
 }
 
+fn list_prototypes(text: &str) -> impl Iterator<Item = char> {
+    unicode_security::skeleton(text).filter(|character| character.is_alphanumeric())
+}
+
+/// Appends [`list_prototypes`] of `text` to `shape`. A table makes that several times faster for ASCII.
+fn append_prototypes(shape: &mut String, text: &str) {
+    static ASCII_PROTOTYPES: LazyLock<[String; 128]> = LazyLock::new(|| {
+        std::array::from_fn(|code| list_prototypes(&char::from(code as u8).to_string()).collect())
+    });
+    match text.is_ascii() {
+        true => shape.extend((text.bytes()).map(|code| &*ASCII_PROTOTYPES[usize::from(code)])),
+        false => shape.extend(list_prototypes(text)),
+    }
+}
+
 /// Returns the prototypes of the letters and digits of `id`. A separator is kept only between two
 /// numbers, so that `1-11` differs from `11-1`, but `100 001` is `100001`.
 fn reduce_to_shape(id: &str) -> String {
@@ -226,9 +246,7 @@ fn reduce_to_shape(id: &str) -> String {
         if is_after_digit && !matches!(digit_count, 0 | 3) {
             shape.push('-');
         }
-        shape.extend(
-            unicode_security::skeleton(part).filter(|character| character.is_alphanumeric()),
-        );
+        append_prototypes(&mut shape, part);
         is_after_digit = part.ends_with(|character: char| character.is_ascii_digit());
     }
     if shape.is_empty() {
@@ -266,6 +284,17 @@ mod tests {
             assert!(is_similar("MC-100001", variant), "{variant}");
         }
         assert!(is_similar("Müller", "MU\u{308}LLER"));
+    }
+
+    #[test]
+    fn table_gives_the_prototypes_of_every_pair_of_ascii_characters() {
+        for code in 0..128 * 128_u16 {
+            let text =
+                String::from_iter([code / 128, code % 128].map(|code| char::from(code as u8)));
+            let mut shape = String::new();
+            append_prototypes(&mut shape, &text);
+            assert_eq!(shape, String::from_iter(list_prototypes(&text)), "{text:?}");
+        }
     }
 
     #[test]

@@ -24,14 +24,26 @@ fn normalize_numbers(id: &str) -> String {
     parts.map(str::trim_end).map(normalize_part).collect()
 }
 
+/// Returns the ids of `entries`, and the same after [`normalize_numbers`]. Only a new id must differ in that
+/// form too, so that every roster stays readable.
+fn index_similar_ids(entries: &[RosterEntry]) -> (SimilarIds, SimilarIds) {
+    let index_ids = |convert: fn(&str) -> String| {
+        let mut ids = SimilarIds::default();
+        for (index, entry) in entries.iter().enumerate() {
+            // Reading the roster has refused similar ids.
+            _ = ids.insert(&convert(&entry.carrier.id), index);
+        }
+        ids
+    };
+    rayon::join(|| index_ids(str::to_owned), || index_ids(normalize_numbers))
+}
+
 /// A roster whose ids and keys are distinct.
 pub struct Roster {
     entries: Vec<RosterEntry>,
     id_indices: HashMap<String, usize>,
-    similar_ids: SimilarIds,
-    /// The same after [`normalize_numbers`]. Only a new id must differ in that form too, so that
-    /// every roster stays readable.
-    normalized_ids: SimilarIds,
+    /// The result of [`index_similar_ids`], once an enrolment needs it.
+    similar_ids: Option<(SimilarIds, SimilarIds)>,
     key_indices: HashMap<PublicKey, usize>,
     revoked_keys: HashSet<PublicKey>,
     changed_indices: BTreeSet<usize>,
@@ -40,15 +52,8 @@ pub struct Roster {
 impl Roster {
     pub fn new(entries: Vec<RosterEntry>) -> Self {
         let carriers = || entries.iter().map(|entry| &entry.carrier);
-        let (mut similar_ids, mut normalized_ids) = <(SimilarIds, SimilarIds)>::default();
-        for (index, carrier) in carriers().enumerate() {
-            // Reading the roster has refused similar ids.
-            _ = similar_ids.insert(&carrier.id, index);
-            _ = normalized_ids.insert(&normalize_numbers(&carrier.id), index);
-        }
         Self {
-            similar_ids,
-            normalized_ids,
+            similar_ids: None,
             id_indices: carriers()
                 .map(|carrier| carrier.id.clone())
                 .zip(0..)
@@ -141,8 +146,10 @@ impl Roster {
         }
         encode_entries(Format::Csv, &[], std::slice::from_ref(&entry))
             .map_err(|error| format!("carrier id {id:?} cannot be enrolled: {error:#}"))?;
-        let insertion = (self.similar_ids.insert(id, index))
-            .and_then(|()| self.normalized_ids.insert(&normalize_numbers(id), index));
+        let (similar_ids, normalized_ids) =
+            (self.similar_ids).get_or_insert_with(|| index_similar_ids(&self.entries));
+        let insertion = (similar_ids.insert(id, index))
+            .and_then(|()| normalized_ids.insert(&normalize_numbers(id), index));
         insertion.map_err(|first| {
             // An id that only the second check refused has an index, but no entry.
             let first = self.entries.get(first).map_or(id, |entry| &entry.carrier.id);
