@@ -6,7 +6,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Certificate, Checkpoint, Conclusion, ItemKind, PublishedResult, Record, RecordBody, Signed,
     VerifiedRound,
@@ -152,7 +151,7 @@ impl Checkpointer {
         match (ledger.stage, &self.plan) {
             _ if self.is_planned => {}
             _ if let Some(conclusion) = ledger.get_cancellation() => {
-                let plan = encode_versioned(&create_plan()).into();
+                let plan = create_plan().encode_records().into();
                 self.store_plan(context, conclusion, plan);
             }
             (Stage::ClaimsClosed, Some(plan)) if let Some(round) = &ledger.round => {
@@ -257,7 +256,7 @@ fn start_final_plan(
             }
         }
         let conclusion = plan.get_conclusion().expect("the plan is complete");
-        FinalPlan(Ok((conclusion.into(), encode_versioned(&plan).into())))
+        FinalPlan(Ok((conclusion.into(), plan.encode_records().into())))
     });
     true
 }

@@ -58,8 +58,8 @@ mod summary;
 mod timer;
 
 pub use archive_plan::{
-    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, LocatedBids,
-    PlanError, ShardPlan, read_accepted_items,
+    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, EncodedPlan,
+    LocatedBids, PlanDeclarations, PlanError, ShardPlan, read_accepted_items,
 };
 pub use arrival::{AnnouncedBatch, Announcement, ArrivalMessage, ReadmittedBatch};
 pub use batch::{Batch, BatchContent, BatchId, BatchOrigin};

@@ -9,7 +9,8 @@ use rand::seq::IteratorRandom;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, CertifiedRound, Checkpoint, RoundId};
 use tally_replica::{
-    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, Commit, Directory, StoredState, Write,
+    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, Commit, Directory, EncodedPlan,
+    StoredState, Write,
 };
 use zeroize::Zeroizing;
 
@@ -36,7 +37,7 @@ pub(crate) struct RoundFiles {
     uptimes: Vec<Bytes>,
     pub(crate) omissions: Vec<Bytes>,
     announcements: Vec<Bytes>,
-    archive_plan: Option<Bytes>,
+    archive_plan: Option<EncodedPlan>,
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,
     pub(crate) secrets: Option<Zeroizing<Vec<u8>>>,
@@ -56,7 +57,7 @@ impl RoundFiles {
             Write::Uptime(record) => self.uptimes.push(record),
             Write::Omissions(record) => self.omissions.push(record),
             Write::Announcements(record) => self.announcements.push(record),
-            Write::ArchivePlan(plan) => self.archive_plan = Some(plan.to_bytes()),
+            Write::ArchivePlan(plan) => self.archive_plan = Some(plan),
             Write::Votes(record) => self.current_votes.push(record),
             Write::RotateVotes => self.previous_votes = std::mem::take(&mut self.current_votes),
             Write::Secrets(secrets) => self.secrets = Some(secrets),
@@ -69,7 +70,7 @@ impl RoundFiles {
     }
 
     pub(crate) fn read_archive_plan(&self) -> Option<ArchivePlan> {
-        let plan = decode_versioned(self.archive_plan.as_ref()?);
+        let plan = self.archive_plan.as_ref()?.decode();
         Some(plan.expect("the stored plan is an encoded ArchivePlan"))
     }
 

@@ -93,10 +93,21 @@ pub(super) fn read_batches(path: &Path) -> Result<Vec<Batch>> {
 /// Returns the intact values of a log or a one-record file. An intact record of another type is an
 /// error, since it means that this reader is out of date.
 pub(super) fn read_values<T: BorshDeserialize>(path: &Path) -> Result<Vec<T>> {
+    read_leading_values(path, usize::MAX)
+}
+
+/// Like [`read_values`], for the first `max_count` of them.
+pub(super) fn read_leading_values<T: BorshDeserialize>(
+    path: &Path,
+    max_count: usize,
+) -> Result<Vec<T>> {
     let payloads = read_records(path, |digest, payload| {
         (blake3::hash(&payload) == digest).then_some(payload)
     })?;
-    let values = payloads.iter().map(|payload| decode_versioned(payload));
+    let values = payloads
+        .iter()
+        .take(max_count)
+        .map(|payload| decode_versioned(payload));
     values
         .collect::<Result<_, _>>()
         .with_context(|| format!("cannot decode {}", path.display()))

@@ -156,7 +156,8 @@ impl Inventory {
         let mut logs = Vec::new();
         for shard in (0..Manifest::MAX_SHARDS).map(ShardIndex) {
             let directories = list_directories(&format!("shard-{shard}/"));
-            let plans = disk::read_values::<ArchivePlan>(&directories[1].join("archive-plan"))?;
+            let plans =
+                disk::read_leading_values::<ArchivePlan>(&directories[1].join("archive-plan"), 1)?;
             if let Some(certified) = plans.into_iter().find_map(|plan| plan.round) {
                 let verified = VerifiedRound::new(committee, certified)?;
                 ensure!(
@@ -229,7 +230,7 @@ impl LogInventory {
                 }
             }
         }
-        let plans = disk::read_values::<ArchivePlan>(&data.join("archive-plan"))?;
+        let plans = disk::read_leading_values::<ArchivePlan>(&data.join("archive-plan"), 1)?;
         let mut inventory = Self {
             committee: *committee.id(),
             round,

@@ -23,6 +23,7 @@ use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
+use crate::storage::PlanScope;
 
 /// How long a request waits for the index of a public archive. Clients wait twice as long for headers.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,7 +37,7 @@ fn has_provisional_archive(driver: &Driver) -> bool {
 impl Api {
     async fn load_ended_source(&self, round: RoundId) -> HttpResult<Option<Source>> {
         let storage = self.storage.clone();
-        let stored = self.read_disk(move || storage.open_ended_round(round));
+        let stored = self.read_disk(move || storage.open_ended_round(round, PlanScope::Head));
         Ok(stored.await?.map(|stored| Source {
             round,
             shards: Arc::default(),

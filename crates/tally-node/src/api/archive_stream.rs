@@ -104,7 +104,7 @@ impl Archive {
             _ => (range, OnceLock::new()),
         };
         let groups = source.group_batches(pieces.iter().map(get_items), BIDS_PER_CHUNK);
-        // The checkpoint binds the declarations, which can have hundreds of megabytes.
+        // The checkpoint binds the declarations, which an old round's plan has whole.
         let plan = ArchivePlan {
             declarations: None,
             ..ArchivePlan::clone(&source.plan)

@@ -16,6 +16,7 @@ use tally_protocol::{
     Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneIndex, LaneOpenings, Notice,
     PublicKey, PublishedDeclarations, ReadToken, RoundId, SelectionRequest, Statement,
 };
+use tally_replica::PlanDeclarations;
 
 use super::access::{Confidential, Reader};
 use super::carriers::find_carrier;
@@ -24,6 +25,7 @@ use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::network::run_blocking;
+use crate::storage::PlanScope;
 use crate::storage::{AwardStore, PostError};
 
 /// Returns whether the body had a notice that the node lacked.
@@ -57,21 +59,30 @@ impl RoundAwards {
 }
 
 impl Api {
-    /// Returns the certified declarations of an ended round.
+    /// Returns the certified declarations of an ended round, as far as `scope` has them.
+    pub(super) async fn read_plan_declarations(
+        &self,
+        round: RoundId,
+        scope: PlanScope,
+    ) -> HttpResult<(PlanDeclarations, Certificate<Checkpoint>)> {
+        self.check_not_cancelled(round)?;
+        let ending = self.read_final_plan(round, scope).await?;
+        let (plan, checkpoint) =
+            ending.ok_or_else(|| create_unavailable_error("declarations", round))?;
+        let declarations = plan.declarations.ok_or_else(|| {
+            let message = format!("round {round} has format version 1, whose claims are public");
+            HttpError::new(ErrorCode::NotFound, message)
+        })?;
+        Ok((declarations, checkpoint))
+    }
+
     pub(super) async fn read_declarations(
         &self,
         round: RoundId,
     ) -> HttpResult<PublishedDeclarations> {
-        self.check_not_cancelled(round)?;
-        let ending = self.read_final_plan(round).await?;
-        let (plan, checkpoint) =
-            ending.ok_or_else(|| create_unavailable_error("declarations", round))?;
-        let (_, declarations) = plan.declarations.ok_or_else(|| {
-            let message = format!("round {round} has format version 1, whose claims are public");
-            HttpError::new(ErrorCode::NotFound, message)
-        })?;
+        let (stored, checkpoint) = self.read_plan_declarations(round, PlanScope::Whole).await?;
         Ok(PublishedDeclarations {
-            declarations,
+            declarations: stored.list.expect("a whole plan has the list"),
             checkpoint,
         })
     }

@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, ExcerptSource, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking,
+    Digest, ExcerptSource, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals,
     ReadToken, ResultExcerpt, RoundId,
 };
 
@@ -22,6 +22,7 @@ use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
 use crate::http::{HttpError, HttpResult};
 use crate::network::run_blocking;
+use crate::storage::PlanScope;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Document {
@@ -65,7 +66,7 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
                 let message = format!("round {id} has declarations in place of public claims");
                 return Err(HttpError::new(ErrorCode::NotFound, message));
             }
-            let ending = api.read_final_plan(id).await?;
+            let ending = api.read_final_plan(id, PlanScope::Head).await?;
             let (plan, checkpoint) =
                 ending.ok_or_else(|| create_unavailable_error("claims", id))?;
             let claims = plan.claims;
@@ -80,12 +81,13 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
             Box::new(move || encode_versioned(&*ending))
         }
         Document::Totals => {
-            let published = api.read_declarations(id).await?;
+            let (stored, checkpoint) = api.read_plan_declarations(id, PlanScope::Head).await?;
             let round = api.get_round(id).await?;
             Box::new(move || {
                 encode_versioned(&PublishedTotals {
-                    totals: Ranking::new(&round.0, &published.declarations).list_totals(),
-                    checkpoint: published.checkpoint,
+                    totals: (stored.list_totals(&round.0))
+                        .expect("a head has the totals or the list"),
+                    checkpoint,
                 })
             })
         }

@@ -11,6 +11,7 @@ use super::sources::create_unavailable_error;
 use crate::http::{HttpError, HttpResult};
 use crate::network::run_blocking;
 use crate::shards::Slot;
+use crate::storage::PlanScope;
 use crate::storage::RoundFiles;
 
 pub(super) type EndedOutcomes = (StoredOutcomes, Arc<RoundFiles>, ReceivedItems);
@@ -24,7 +25,9 @@ impl Api {
         let (api, storage) = (self.clone(), slot.storage.clone());
         let read = move || {
             let unavailable = || create_unavailable_error("outcomes", round);
-            let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
+            let stored = storage
+                .open_ended_round(round, PlanScope::Head)?
+                .ok_or_else(unavailable)?;
             let outcomes = StoredOutcomes::load_intact_blocks(&*stored.files, &stored.plan);
             if !outcomes.has_every_block() {
                 storage.report_suspect_round(round);

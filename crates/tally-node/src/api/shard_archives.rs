@@ -20,6 +20,7 @@ use crate::http::HttpResult;
 use crate::inbox::Priority;
 use crate::network::run_blocking;
 use crate::shards::Slot;
+use crate::storage::PlanScope;
 
 /// With [`MAX_ITEMS`](tally_replica::Batch::MAX_ITEMS) flags each, a page of this many batches has under 9 MB.
 const PAGE_LENGTH: usize = 8192;
@@ -70,7 +71,9 @@ impl Api {
         }
         let storage = slot.storage.clone();
         let load = run_blocking(move || {
-            let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
+            let stored = storage
+                .open_ended_round(round, PlanScope::Head)?
+                .ok_or_else(unavailable)?;
             Ok(ShardArchive {
                 // The roster and the result would take most of the memory.
                 plan: Arc::new(ArchivePlan {

@@ -21,6 +21,7 @@ use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
 use crate::shards::Slot;
+use crate::storage::PlanScope;
 
 /// A certified value, and the tree that proves its parts.
 pub(super) type WithTree<T> = (Arc<T>, MerkleTree);
@@ -125,21 +126,22 @@ impl Api {
         let read = move || {
             let plans = slots
                 .iter()
-                .map(|slot| slot.storage.read_archive_plan(round));
+                .map(|slot| slot.storage.read_archive_plan(round, PlanScope::Head));
             let mut documents = plans.filter_map(|plan| plan.map(|plan| select(plan?)).transpose());
             documents.next().transpose()
         };
         Ok(self.read_disk(read).await?)
     }
 
-    /// Returns the whole plan and the checkpoint of a round that has ended.
+    /// Returns the final plan and the checkpoint of a round that has ended.
     pub(super) async fn read_final_plan(
         &self,
         round: RoundId,
+        scope: PlanScope,
     ) -> HttpResult<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
         let storage = self.storage.clone();
         Ok(self
-            .read_disk(move || storage.read_final_plan(round))
+            .read_disk(move || storage.read_final_plan(round, scope))
             .await?)
     }
 

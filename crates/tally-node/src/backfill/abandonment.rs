@@ -9,6 +9,7 @@ use super::protocol::{AbandonedDocuments, Query};
 use super::reports::Reports;
 use crate::clock::get_wall_time;
 use crate::storage::Abandonment;
+use crate::storage::PlanScope;
 
 impl From<&ArchivePlan> for AbandonedDocuments {
     fn from(plan: &ArchivePlan) -> Self {
@@ -112,7 +113,11 @@ impl Client {
         );
         self.verify_manifest_and_result(round, &plan)?;
         // After a failed inspection, the disk may have more than the inventory says.
-        match self.inventory.storage.read_archive_plan(round)? {
+        match self
+            .inventory
+            .storage
+            .read_archive_plan(round, PlanScope::Head)?
+        {
             Some(stored) if AbandonedDocuments::from(&stored) >= actual => Ok(()),
             _ => self.inventory.storage.store_plan(round, &plan),
         }

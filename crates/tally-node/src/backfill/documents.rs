@@ -1,9 +1,7 @@
 //! Restores the checkpoint, manifest, result, claims and ending of a round without its archive.
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_protocol::{
-    Certificate, Checkpoint, NodeId, PublishedDeclarations, RoundId, Timestamp, VerifiedRound,
-};
+use tally_protocol::{Certificate, Checkpoint, NodeId, RoundId, Timestamp, VerifiedRound};
 use tally_replica::ArchivePlan;
 
 use super::attempts::Part;
@@ -90,14 +88,6 @@ impl Client {
                 plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
                 "the plan has claims that its checkpoint does not certify"
             );
-            if let Some((_, declarations)) = plan.declarations.clone() {
-                let checkpoint = checkpoint.clone();
-                PublishedDeclarations {
-                    declarations,
-                    checkpoint,
-                }
-                .verify(&round)?;
-            }
         }
         // After a failed inspection, the disk may have the plan of the whole archive.
         match storage.read_documents(id)? {

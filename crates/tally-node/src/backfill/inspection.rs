@@ -10,6 +10,7 @@ use super::Inventory;
 use super::attempts::Part;
 use super::protocol::{AbandonedDocuments, ArchiveState, RoundSummary};
 use crate::clock::get_wall_time;
+use crate::storage::PlanScope;
 
 /// It bounds the work that requests for a missing part can cause.
 pub(super) const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -200,13 +201,13 @@ impl Inventory {
         if self.is_past_retention(round)? {
             state.archive = ArchiveState::Expired;
         }
-        let Some(stored) = storage.open_ended_round(round)? else {
+        let Some(stored) = storage.open_ended_round(round, PlanScope::Whole)? else {
             if let Some((plan, _)) = storage.read_documents(round)? {
                 (summary.has_documents, summary.has_manifest) = (true, plan.round.is_some());
                 state.shard_count = get_shard_count(&plan);
             }
             if storage.get_abandonment(round).is_some()
-                && let Some(plan) = storage.read_archive_plan(round)?
+                && let Some(plan) = storage.read_archive_plan(round, PlanScope::Head)?
             {
                 state.abandoned_documents = (&plan).into();
                 state.shard_count = get_shard_count(&plan);

@@ -15,6 +15,7 @@ use super::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
 use super::reports::Reports;
 use super::server::sign_roots;
 use crate::storage::EndedRound;
+use crate::storage::PlanScope;
 
 /// Outcomes are about a hundredth of an archive, so near a close they are only slowed, to 1 MB/s.
 const PAUSE_PER_BYTE_NEAR_CLOSE: Duration = Duration::from_micros(1);
@@ -41,7 +42,10 @@ impl Client {
             if reports.by_peer.is_empty() || is_futile && holders.is_empty() {
                 return Ok(false);
             }
-            let stored = self.inventory.storage.open_ended_round(round)?;
+            let stored = self
+                .inventory
+                .storage
+                .open_ended_round(round, PlanScope::Head)?;
             let stored = &stored.context("the archive is no longer complete")?;
             let mut repair = Repair {
                 client: self,

@@ -11,7 +11,7 @@ use tally_protocol::{
     Certificate, CertifiedRound, Checkpoint, Committee, NodeId, NodeSet, PublishedResult, RoundId,
     VerifiedRound,
 };
-use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
+use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource, PlanDeclarations};
 
 use super::attempts::Part;
 use super::client::Client;
@@ -182,6 +182,10 @@ impl Client {
             checkpoint.statement.round == round && plan.has_documents(&checkpoint.statement),
             "the plan does not match the checkpoint of round {round}"
         );
+        ensure!(
+            (plan.declarations.iter()).all(PlanDeclarations::is_consistent),
+            "the plan's declarations are not those that its checkpoint certifies"
+        );
         Ok((plan, checkpoint))
     }
 
@@ -266,7 +270,7 @@ impl Client {
     }
 
     fn audit_archive(&self, archive: ControlArchive) -> Result<()> {
-        let (chain, plan) = (self.inventory.storage.get_chain(), archive.0.clone());
+        let chain = self.inventory.storage.get_chain();
         let (reader, mut writer) = io::pipe()?;
         let mut write_chunk = move |chunk: &[u8]| {
             self.sleep(Duration::ZERO)?;
@@ -287,12 +291,7 @@ impl Client {
             let audit = tally_audit::audit_archive(&chain, reader, self.audit_thread_count);
             // An archive that stops after its result also passes the audit.
             let written = thread.join().expect("encoding an archive does not panic");
-            let report = audit.context("the archive fails the audit")?;
-            // The archive has only the submissions from which the plan's declarations follow.
-            ensure!(
-                plan.declarations == report.declarations,
-                "the plan's declarations are not those of the archive"
-            );
+            audit.context("the archive fails the audit")?;
             written
         })
     }

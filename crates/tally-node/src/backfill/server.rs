@@ -20,6 +20,7 @@ use super::protocol::{
     Request, RoundSummary,
 };
 use super::{Inventory, SendMessage};
+use crate::storage::PlanScope;
 use crate::storage::{AwardStore, EndedRound, Storage};
 
 /// An unused round is closed after this long, so that deleting its files frees their space.
@@ -150,7 +151,7 @@ impl Server {
     ) -> Option<Reply> {
         storage.get_abandonment(round)?;
         if (self.abandoned_documents.as_ref()).is_none_or(|(cached, _)| *cached != round) {
-            let plan = storage.read_archive_plan(round).ok()??;
+            let plan = storage.read_archive_plan(round, PlanScope::Head).ok()??;
             self.abandoned_documents = Some((round, encode(&select_abandoned_documents(plan))));
         }
         slice_plan(&self.abandoned_documents.as_ref()?.1, offset)
@@ -252,7 +253,10 @@ impl Server {
             .iter()
             .position(|open| open.stored.checkpoint.statement.round == request.round);
         if position.is_none() {
-            let stored = inventory.storage.open_ended_round(request.round).ok()??;
+            let stored = inventory
+                .storage
+                .open_ended_round(request.round, PlanScope::Whole)
+                .ok()??;
             let encoded_plan = encode(&(&stored.plan, &stored.checkpoint));
             self.rounds.insert(
                 0,

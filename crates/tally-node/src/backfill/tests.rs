@@ -14,6 +14,7 @@ use tally_replica::{ArchivePlan, StoredOutcomes};
 use super::protocol::{Reply, Request};
 use super::server::Server;
 use super::*;
+use crate::storage::PlanScope;
 
 const ROUND: RoundId = RoundId(1);
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -151,7 +152,11 @@ fn run_backfill_without(
     let (committee, identity) = (source.committee.clone(), source.identity.clone().unwrap());
     let target = open_inventory(directory.path(), &committee, &identity);
     source.inspect_round(ROUND);
-    let (expected_plan, checkpoint) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
+    let (expected_plan, checkpoint) = source
+        .storage
+        .read_final_plan(ROUND, PlanScope::Whole)
+        .unwrap()
+        .unwrap();
     target
         .storage
         .end_round(checkpoint, crate::get_wall_time())
@@ -159,7 +164,10 @@ fn run_backfill_without(
 
     let _backfill = start_backfill(source, &target, alter_reply);
     wait_until(|| target.find_pending().is_none());
-    let restored = target.storage.open_ended_round(ROUND).unwrap();
+    let restored = target
+        .storage
+        .open_ended_round(ROUND, PlanScope::Whole)
+        .unwrap();
     if let Some(stored) = restored.as_ref().filter(|_| lost_file.is_some()) {
         wait_until(|| StoredOutcomes::load(&*stored.files, &stored.plan).is_some());
     }
@@ -245,7 +253,8 @@ fn forged_or_incomplete_awards_of_an_expired_round_are_discarded() {
             (Reply::Plan(bytes), 0) => {
                 let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
                     borsh::from_slice(bytes).unwrap();
-                Arc::make_mut(&mut plan.declarations.as_mut().unwrap().1).lanes[0].supply += 1;
+                let list = &mut plan.declarations.as_mut().unwrap().list;
+                Arc::make_mut(list.as_mut().unwrap()).lanes[0].supply += 1;
                 *bytes = encode(&(plan, checkpoint));
             }
             (Reply::Notices(notices), 1) => notices[0].statement.sealed[0] ^= 1,
@@ -385,7 +394,11 @@ fn awards_of_a_round_that_ended_after_the_last_pass_are_pending() {
 fn plan_limit_grows_only_with_the_certified_bids() {
     let directory = tempfile::tempdir().unwrap();
     let source = open_fixture("0.3.0", &directory.path().join("source"));
-    let (mut plan, _) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
+    let (mut plan, _) = source
+        .storage
+        .read_final_plan(ROUND, PlanScope::Whole)
+        .unwrap()
+        .unwrap();
     let get_limit =
         |plan: &ArchivePlan| super::restore::get_max_plan_size(&source.committee, &encode(plan));
     assert!(get_limit(&plan).unwrap() > 256 << 20);
@@ -420,7 +433,11 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
     let directory = tempfile::tempdir().unwrap();
     let [source, target] =
         ["source", "target"].map(|name| open_fixture("0.3.0", &directory.path().join(name)));
-    let stored = source.storage.open_ended_round(ROUND).unwrap().unwrap();
+    let stored = source
+        .storage
+        .open_ended_round(ROUND, PlanScope::Whole)
+        .unwrap()
+        .unwrap();
     let write = tally_replica::OutcomeMerger::load(&*stored.files, &stored.plan).mark_complete();
     stored.files.cache.write(write).unwrap();
     source.inspect_round(ROUND);
@@ -656,5 +673,11 @@ fn lost_replies_keep_the_manifest_of_an_abandoned_round_pending() {
             bytes.clear();
         }
     });
-    assert!(target.storage.read_archive_plan(round).unwrap().is_some());
+    assert!(
+        target
+            .storage
+            .read_archive_plan(round, PlanScope::Whole)
+            .unwrap()
+            .is_some()
+    );
 }

@@ -12,6 +12,7 @@ use crate::api::Api;
 use crate::clock::get_now;
 use crate::inbox::Input;
 use crate::memory::release_thread_memory;
+use crate::storage::PlanScope;
 use crate::storage::Storage;
 use crate::workers::SYSTEM_RNG;
 
@@ -118,7 +119,7 @@ impl Host {
             return Ok(None);
         };
         let certified = storage
-            .read_archive_plan(round)?
+            .read_archive_plan(round, PlanScope::Head)?
             .and_then(|plan| plan.round);
         let round = certified.and_then(|certified| {
             VerifiedRound::new(&firm.committee.clone().without_chain(), certified).ok()

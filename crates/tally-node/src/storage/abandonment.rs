@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{RoundId, Timestamp};
 
+use super::PlanScope;
 use super::Storage;
 use super::files::{PathContext, Series, allow_missing, check_existence};
 use super::record::RecordCodec;
@@ -63,7 +64,7 @@ impl Storage {
 
     /// A node signs once it has stored the whole plan. Its signature counts even if it never sees the certificate.
     fn may_have_signed_checkpoint(&self, round: RoundId) -> Result<bool> {
-        Ok(match self.read_archive_plan(round)? {
+        Ok(match self.read_archive_plan(round, PlanScope::Head)? {
             Some(plan) if plan.result.is_some() => plan.get_conclusion().is_some(),
             Some(cancelled_plan) => !cancelled_plan.records.is_empty(),
             // The plan may be damaged.

@@ -12,6 +12,7 @@ use tally_protocol::{
     Signature, Statement, VerifiedRound,
 };
 
+use super::PlanScope;
 use super::Storage;
 use super::awards::{STANDINGS_FILE_NAME, lay_out_sections};
 use super::files::{PathContext, check_existence, open_or_create};
@@ -87,9 +88,11 @@ impl Storage {
 
     /// Returns what the standings of round `id` follow from.
     pub fn read_declared_round(&self, id: RoundId) -> Result<(VerifiedRound, Arc<Declarations>)> {
-        let (plan, _) = (self.read_final_plan(id)?).context("the round's documents are missing")?;
-        let (certified, (_, declarations)) =
-            (plan.round.zip(plan.declarations)).context("the round has no declarations")?;
+        let (plan, _) = (self.read_final_plan(id, PlanScope::Whole)?)
+            .context("the round's documents are missing")?;
+        let list = plan.declarations.and_then(|declarations| declarations.list);
+        let (certified, declarations) =
+            (plan.round.zip(list)).context("the round has no declarations")?;
         Ok((
             VerifiedRound::new(&self.get_chain(), certified)?,
             declarations,

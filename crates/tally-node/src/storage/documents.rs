@@ -7,6 +7,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Certificate, Checkpoint, PublishedEnding, RoundId};
 use tally_replica::{ArchivePlan, BatchSource};
 
+use super::PlanScope;
 use super::Storage;
 use super::cache::BLOCK_COUNT_FILE_NAME;
 use super::files::create_directory;
@@ -22,7 +23,7 @@ impl Storage {
         round: RoundId,
     ) -> Result<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
         let stored = self
-            .read_archive_plan(round)?
+            .read_archive_plan(round, PlanScope::Whole)?
             .zip(self.get_checkpoint(round));
         Ok(stored.filter(|(plan, checkpoint)| plan.has_documents(&checkpoint.statement)))
     }
@@ -72,16 +73,18 @@ impl Storage {
         if self.shard.is_some() {
             return Ok(None);
         }
-        Ok(self.open_ended_round(round)?.and_then(|stored| {
-            let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
-            let batches = batches.collect::<Option<Vec<_>>>()?;
-            let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
-            Some(PublishedEnding::new(
-                &self.get_chain(),
-                stored.checkpoint,
-                records,
-            ))
-        }))
+        Ok(self
+            .open_ended_round(round, PlanScope::Head)?
+            .and_then(|stored| {
+                let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
+                let batches = batches.collect::<Option<Vec<_>>>()?;
+                let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
+                Some(PublishedEnding::new(
+                    &self.get_chain(),
+                    stored.checkpoint,
+                    records,
+                ))
+            }))
     }
 
     /// Returns the stored ending, or else that of the archive.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
 use tally_replica::{
     ArchivePlan, Batch, BatchId, BatchSource, CacheKey, ReceivedItems, StoredState,
@@ -19,7 +18,7 @@ use super::commits::CommitLog;
 use super::files::create_directory;
 use super::log::Log;
 use super::record::RecordCodec;
-use super::{BatchIndex, Cache, Storage, get_available_bytes};
+use super::{BatchIndex, Cache, PlanScope, Storage, get_available_bytes};
 
 /// A round's batches and caches.
 pub(crate) struct RoundFiles {
@@ -65,15 +64,16 @@ pub(crate) struct Restoration<'a> {
 }
 
 impl Storage {
-    /// Returns the whole plan and the checkpoint of a round that has ended.
+    /// Returns the final plan and the checkpoint of a round that has ended.
     pub fn read_final_plan(
         &self,
         round: RoundId,
+        scope: PlanScope,
     ) -> Result<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
         let Some(checkpoint) = self.get_checkpoint(round) else {
             return Ok(None);
         };
-        let plan = self.read_archive_plan(round)?;
+        let plan = self.read_archive_plan(round, scope)?;
         Ok(plan
             .filter(|plan| plan.is_final(&checkpoint.statement))
             .zip(Some(checkpoint)))
@@ -93,16 +93,16 @@ impl Storage {
     /// Durably stores the verified `plan` of `round`, which must not be the current one.
     pub fn store_plan(&self, round: RoundId, plan: &ArchivePlan) -> Result<()> {
         create_directory(&self.data_rounds.get_path(round.0))?;
-        (self.codec).replace_single_record(&self.get_plan_path(round), &encode_versioned(plan))
+        (self.codec).replace_records(&self.get_plan_path(round), &plan.encode_records())
     }
 
     /// Returns `None` if a part of the round's archive is missing.
-    pub fn open_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
-        self.report_if_missing(round, self.load_ended_round(round))
+    pub fn open_ended_round(&self, round: RoundId, scope: PlanScope) -> Result<Option<EndedRound>> {
+        self.report_if_missing(round, self.load_ended_round(round, scope))
     }
 
-    fn load_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
-        let Some((plan, checkpoint)) = self.read_final_plan(round)? else {
+    fn load_ended_round(&self, round: RoundId, scope: PlanScope) -> Result<Option<EndedRound>> {
+        let Some((plan, checkpoint)) = self.read_final_plan(round, scope)? else {
             return Ok(None);
         };
         let batches = Arc::new(self.load_batches(round)?);

@@ -81,6 +81,15 @@ impl Ending {
     }
 }
 
+/// How much of an archive plan is read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PlanScope {
+    /// All but the list of declarations, which is most of a large round's plan.
+    Head,
+    /// The plan counts as missing if that list is damaged.
+    Whole,
+}
+
 /// The current round's files, and what earlier runs stored in them.
 pub(crate) struct OpenRound {
     pub state: StoredState,
@@ -274,7 +283,7 @@ impl Storage {
         let (announcements, records) = Log::open(&directory.join("announcements"), codec)?;
         state.announcements = records;
         // The replica lays a damaged plan out again.
-        state.archive_plan = self.read_archive_plan(round)?;
+        state.archive_plan = self.read_archive_plan(round, PlanScope::Head)?;
         let cache = Arc::new(self.open_cache(round, codec)?);
         let data_store = DataStore {
             batches: BatchWriter::new(&directory, codec, batches.clone()),
@@ -342,12 +351,23 @@ impl Storage {
     }
 
     /// Reads the latest archive plan that the replica of `round` stored.
-    pub fn read_archive_plan(&self, round: RoundId) -> Result<Option<ArchivePlan>> {
-        let bytes = self.codec.read_single_record(&self.get_plan_path(round));
-        (self.report_if_missing(round, bytes)?)
-            .map(|bytes| decode_versioned(&bytes))
-            .transpose()
-            .context("cannot read an archive plan")
+    pub fn read_archive_plan(
+        &self,
+        round: RoundId,
+        scope: PlanScope,
+    ) -> Result<Option<ArchivePlan>> {
+        let record_count = 1 + usize::from(scope == PlanScope::Whole);
+        let read_plan = || {
+            let records =
+                (self.codec).read_leading_records(&self.get_plan_path(round), record_count)?;
+            let list = records.get(1).map(Vec::as_slice);
+            let plan = records
+                .first()
+                .map(|head| ArchivePlan::decode_records(head, list));
+            let plan = plan.transpose().context("cannot read an archive plan")?;
+            Ok(plan.filter(|plan| scope == PlanScope::Head || !plan.lacks_declaration_list()))
+        };
+        self.report_if_missing(round, read_plan())
     }
 
     /// Indexes the batches of a round that has ended.

@@ -270,28 +270,47 @@ impl RecordCodec {
 
     /// Durably replaces `path` with a file of one record.
     pub fn replace_single_record(&self, path: &Path, payload: &[u8]) -> Result<()> {
-        replace_file(
-            path,
-            &[
-                &self.encode_header(&Header::for_payload(payload, FileTag::from_path(path)), 0),
-                payload,
-            ],
-        )
+        self.replace_records(path, &[payload])
+    }
+
+    /// Durably replaces `path` with a file of one record for each of `payloads`.
+    pub fn replace_records(&self, path: &Path, payloads: &[impl AsRef<[u8]>]) -> Result<()> {
+        let (file_tag, mut offset) = (FileTag::from_path(path), 0);
+        let headers = Vec::from_iter(payloads.iter().map(AsRef::as_ref).map(|payload| {
+            let header = self.encode_header(&Header::for_payload(payload, file_tag), offset);
+            offset += (HEADER_SIZE + payload.len()) as u64;
+            header
+        }));
+        let records = headers.iter().zip(payloads);
+        let parts = records.flat_map(|(header, payload)| [&header[..], payload.as_ref()]);
+        replace_file(path, &Vec::from_iter(parts))
     }
 
     /// Syncs and reads a file of one record. Returns `None` if it is missing or damaged.
     pub fn read_single_record(&self, path: &Path) -> Result<Option<Vec<u8>>> {
+        Ok(self.read_leading_records(path, 1)?.pop())
+    }
+
+    /// Syncs a file of [`Self::replace_records`], and reads up to `max_count` records that precede any damage.
+    pub fn read_leading_records(&self, path: &Path, max_count: usize) -> Result<Vec<Vec<u8>>> {
         let Some(file) = allow_missing(File::open(path)).with_path("open", path)? else {
-            return Ok(None);
+            return Ok(Vec::new());
         };
         sync_and_evict(&file, path)?;
-        let payload = match self.scan_records(&file, path, 0)?.first() {
-            Some(record) => record.read_checked_payload(&file).with_path("read", path)?,
-            None => None,
-        };
-        if payload.is_none() {
-            tracing::warn!(path = %path.display(), "ignored a damaged file");
+        let (file_tag, end) = (
+            FileTag::from_path(path),
+            file.metadata().with_path("read", path)?.len(),
+        );
+        let (mut payloads, mut offset) = (Vec::new(), 0);
+        while payloads.len() < max_count && (offset == 0 || offset < end) {
+            let payload = self.read_record_at(&file, file_tag, offset);
+            let Some(payload) = payload.with_path("read", path)? else {
+                tracing::warn!(path = %path.display(), "ignored a damaged file");
+                break;
+            };
+            offset += (HEADER_SIZE + payload.len()) as u64;
+            payloads.push(payload);
         }
-        Ok(payload)
+        Ok(payloads)
     }
 }

@@ -61,7 +61,7 @@ impl Store for DataStore {
                 // The checkpoint is signed after this write, so its signers have every outcome.
                 self.cache.sync_queue()?;
                 self.codec
-                    .replace_single_record(&self.plan_path, &plan.to_bytes())?;
+                    .replace_records(&self.plan_path, &plan.to_records())?;
             }
             _ => unreachable!("the write is for the key directory"),
         }

@@ -131,7 +131,8 @@ impl Declarations {
         self.lanes.iter().map(|lane| lane.declarers.len()).sum()
     }
 
-    fn get_digest(&self) -> Digest {
+    /// Returns [`DeclarationSummary::list`].
+    pub fn compute_digest(&self) -> Digest {
         let hash_lane = |lane| hash("tally v2 lane declarations", lane);
         let digests: Vec<_> = self.lanes.par_iter().map(hash_lane).collect();
         match self.blinding {
@@ -273,7 +274,7 @@ impl<'a> Ranking<'a> {
     /// Returns what the checkpoint certifies.
     pub fn summarize(&self) -> DeclarationSummary {
         DeclarationSummary {
-            list: self.declarations.get_digest(),
+            list: self.declarations.compute_digest(),
             totals: DeclaredTotal::hash_all(&self.list_totals()),
             standings: self.build_tree().root().unwrap_or(Digest([0; 32])),
         }
@@ -312,7 +313,7 @@ impl PublishedDeclarations {
     /// Checks that the committee certified exactly these declarations for `round`.
     pub fn verify(&self, round: &VerifiedRound) -> Result<DeclarationSummary, AwardError> {
         let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;
-        let is_certified = summary.list == self.declarations.get_digest();
+        let is_certified = summary.list == self.declarations.compute_digest();
         is_certified
             .then_some(summary)
             .ok_or(AwardError::Mismatch("declarations"))

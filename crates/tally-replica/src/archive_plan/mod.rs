@@ -1,20 +1,20 @@
 //! The layout of a round's archive. The bulk stays in the batch store and is never copied.
 
+mod encoding;
 mod public;
 mod shard;
 
-use std::io::{self, Read, Write};
-use std::sync::{Arc, LazyLock};
+use std::io::{self, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
-use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     BidderList, Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary,
-    Declarations, Format, PublishedResult,
+    Declarations, DeclaredTotal, Format, PublishedResult, Ranking, VerifiedRound,
 };
 
+pub use self::encoding::EncodedPlan;
 pub use self::public::{CiphertextIndexer, CiphertextRun, LocatedBids};
 pub use self::shard::{PlanError, ShardPlan};
 use crate::{BatchId, BatchSource};
@@ -22,8 +22,33 @@ use crate::{BatchId, BatchSource};
 /// A batch of submissions, and for each of its items whether it was accepted there.
 pub type AcceptedItems = (BatchId, Vec<bool>);
 
-/// What an archive consists of. It is stored with
-/// [`encode_versioned`](tally_protocol::encoding::encode_versioned).
+/// The declarations that a checkpoint certifies.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PlanDeclarations {
+    /// Their digests.
+    pub summary: DeclarationSummary,
+    /// The sum of each lane. The plans of releases up to 0.4.0 have only `list`.
+    pub totals: Option<Vec<DeclaredTotal>>,
+    /// It can have hundreds of megabytes, so it is stored apart, and read only if it is needed.
+    pub list: Option<Arc<Declarations>>,
+}
+
+impl PlanDeclarations {
+    /// Returns the sum of each lane of `round`, unless that takes a `list` which has not been read.
+    pub fn list_totals(&self, round: &VerifiedRound) -> Option<Vec<DeclaredTotal>> {
+        let add_answers = || Some(Ranking::new(round, self.list.as_ref()?).list_totals());
+        self.totals.clone().or_else(add_answers)
+    }
+
+    /// Returns whether `list` is present, and it and `totals` are those of `summary`.
+    pub fn is_consistent(&self) -> bool {
+        let totals_digest = self.totals.as_deref().map(DeclaredTotal::hash_all);
+        totals_digest.is_none_or(|digest| digest == self.summary.totals)
+            && (self.list.as_ref()).is_some_and(|list| list.compute_digest() == self.summary.list)
+    }
+}
+
+/// What an archive consists of. It is stored as an [`EncodedPlan`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ArchivePlan {
     /// The manifest and keys, unless the round was cancelled before they were certified.
@@ -42,50 +67,13 @@ pub struct ArchivePlan {
     pub claims: Vec<Claim>,
     /// The accepted declarations of a later round, once its claim period is over. The plan of a
     /// version 1 round is encoded without this field.
-    pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
+    pub declarations: Option<PlanDeclarations>,
     /// Present if this is the plan of one of several shards. The plan of a round with one shard is encoded
     /// without this field.
     pub shard: Option<ShardPlan>,
 }
 
-impl BorshSerialize for ArchivePlan {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (&self.round, &self.records, &self.bids, &self.shares).serialize(writer)?;
-        (&self.result, &self.claim_batches, &self.claims).serialize(writer)?;
-        if self.can_have_declarations() {
-            self.declarations.serialize(writer)?;
-        }
-        if self.has_several_shards() {
-            self.shard.serialize(writer)?;
-        }
-        Ok(())
-    }
-}
-
-impl BorshDeserialize for ArchivePlan {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut plan = Self::default();
-        (plan.round, plan.records, plan.bids, plan.shares) = <_>::deserialize_reader(reader)?;
-        (plan.result, plan.claim_batches, plan.claims) = <_>::deserialize_reader(reader)?;
-        if plan.can_have_declarations() {
-            plan.declarations = <_>::deserialize_reader(reader)?;
-        }
-        if plan.has_several_shards() {
-            plan.shard = <_>::deserialize_reader(reader)?;
-        }
-        Ok(plan)
-    }
-}
-
 impl ArchivePlan {
-    fn can_have_declarations(&self) -> bool {
-        (self.round.as_ref()).is_some_and(|round| round.manifest.format != Format::V1)
-    }
-
-    fn has_several_shards(&self) -> bool {
-        (self.round.as_ref()).is_some_and(|round| round.manifest.shard_count.get() > 1)
-    }
-
     /// Returns whether this is the plan that `checkpoint` certifies. A node that skipped to the
     /// checkpoint may have stored only the round, or the plan up to the result.
     pub fn is_final(&self, checkpoint: &Checkpoint) -> bool {
@@ -122,7 +110,7 @@ impl ArchivePlan {
             Format::V1 => Conclusion::completed(result, &self.claims),
             _ => Conclusion::Declared {
                 result,
-                declarations: self.declarations.as_ref()?.0,
+                declarations: self.declarations.as_ref()?.summary,
             },
         })
     }
@@ -185,34 +173,6 @@ impl ArchivePlan {
     ) -> io::Result<()> {
         let pieces = self.list_pieces(checkpoint);
         (pieces.iter()).try_for_each(|piece| output.write_all(&piece.encode(source)?))
-    }
-}
-
-type Encode = Box<dyn FnOnce() -> Bytes + Send>;
-
-/// The stored form of an [`ArchivePlan`]. It can have tens of megabytes, so the thread that first reads
-/// it does the encoding.
-#[derive(Clone)]
-pub struct EncodedPlan(Arc<LazyLock<Bytes, Encode>>);
-
-impl EncodedPlan {
-    /// Returns the encoding, and computes it in the first call.
-    pub fn to_bytes(&self) -> Bytes {
-        Bytes::clone(&self.0)
-    }
-}
-
-impl From<Arc<ArchivePlan>> for EncodedPlan {
-    fn from(plan: Arc<ArchivePlan>) -> Self {
-        let encode: Encode = Box::new(move || encode_versioned(&plan).into());
-        Self(Arc::new(LazyLock::new(encode)))
-    }
-}
-
-impl From<Vec<u8>> for EncodedPlan {
-    fn from(bytes: Vec<u8>) -> Self {
-        let encode: Encode = Box::new(move || bytes.into());
-        Self(Arc::new(LazyLock::new(encode)))
     }
 }
 

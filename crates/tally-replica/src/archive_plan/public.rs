@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use tally_protocol::archive::Entry;
 use tally_protocol::encoding::hash;
 use tally_protocol::{
-    Certificate, Checkpoint, ClosedSet, ClosedSetBuilder, Digest, ItemId, LaneIndex, Ranking,
-    ShardIndex, VerifiedRound,
+    Certificate, Checkpoint, ClosedSet, ClosedSetBuilder, Digest, ItemId, LaneIndex, ShardIndex,
+    VerifiedRound,
 };
 
 use super::{AcceptedItems, ArchivePiece, ArchivePlan, read_batch};
@@ -137,9 +137,9 @@ impl CiphertextIndexer {
                 })
             }));
         }
-        let totals = self.plan.declarations.iter().map(|(_, declarations)| {
-            Entry::DeclaredTotals(Ranking::new(&self.round, declarations).list_totals()).into()
-        });
+        let declarations = self.plan.declarations.iter();
+        let totals = (declarations.flat_map(|declarations| declarations.list_totals(&self.round)))
+            .map(|totals| Entry::DeclaredTotals(totals).into());
         Ok((self.plan).arrange_pieces(pieces.into_iter(), totals, checkpoint))
     }
 }

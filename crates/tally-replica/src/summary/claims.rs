@@ -9,11 +9,12 @@ use rayon::prelude::*;
 use tally_crypto::bid::award::Ciphertext;
 use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{
-    CarrierIndex, DeclarationSummary, Declarations, Digest, ItemId, ItemKind, LaneDeclarations,
-    LaneIndex, LaneResult, PublishedResult, Ranking, VerifiedRound, derive_blinding,
+    CarrierIndex, Declarations, Digest, ItemId, ItemKind, LaneDeclarations, LaneIndex, LaneResult,
+    PublishedResult, Ranking, VerifiedRound, derive_blinding,
 };
 
 use super::Summary;
+use crate::PlanDeclarations;
 
 const LANES_PER_TASK: u32 = 64;
 
@@ -120,7 +121,7 @@ pub(crate) fn merge_declarations(
     round: &VerifiedRound,
     result: &PublishedResult,
     mut parts: Vec<ClaimPart>,
-) -> (DeclarationSummary, Arc<Declarations>) {
+) -> PlanDeclarations {
     let blinding = derive_blinding(round, parts.iter().filter_map(ClaimPart::get_id_sum));
     parts.par_iter_mut().for_each(ClaimPart::sort_by_lane);
     let lane_count = result.lanes.len() as u32;
@@ -132,6 +133,10 @@ pub(crate) fn merge_declarations(
     let lanes = starts.flat_map_iter(group_task).collect();
     drop(parts);
     let declarations = Declarations::rank_lanes(result, blinding, lanes);
-    let summary = Ranking::new(round, &declarations).summarize();
-    (summary, Arc::new(declarations))
+    let ranking = Ranking::new(round, &declarations);
+    PlanDeclarations {
+        summary: ranking.summarize(),
+        totals: Some(ranking.list_totals()),
+        list: Some(Arc::new(declarations)),
+    }
 }

@@ -253,7 +253,11 @@ fn declarations_of_all_shards_are_ranked_as_those_of_one() {
     assert!(expected.lanes[0].non_declarers.is_empty());
     assert_eq!(
         merge_declarations(&round, &result, decode_claims(&summaries)),
-        (Ranking::new(&round, &expected).summarize(), expected.into())
+        crate::PlanDeclarations {
+            summary: Ranking::new(&round, &expected).summarize(),
+            totals: Some(Ranking::new(&round, &expected).list_totals()),
+            list: Some(expected.into()),
+        }
     );
 }
 
@@ -265,7 +269,7 @@ fn plan_of_a_shard_verifies_only_with_its_certified_batches() {
         let (kind, digest) = (Some(kind), create_digest(number));
         (BatchId { kind, digest }, vec![true, false])
     };
-    let (declarations, _) = merge_declarations(&round, &result, Vec::new());
+    let declarations = merge_declarations(&round, &result, Vec::new()).summary;
     let checkpoint = Checkpoint {
         round: ROUND,
         conclusion: Conclusion::Declared {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_history::LogId;
 use tally_protocol::{Checkpoint, Claim, NodeId, NodeSet, RoundId};
-use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, StoredOutcomes};
+use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, PlanDeclarations, StoredOutcomes};
 
 use super::public_archive::check_public_archive;
 use super::{Checker, require};
@@ -167,7 +167,9 @@ impl Checker<'_> {
             );
             require!(
                 Promise::P4,
-                plan.declarations == audit.declarations,
+                (plan.declarations.iter()).all(PlanDeclarations::is_consistent)
+                    && plan.declarations.as_ref().map(|stored| stored.summary)
+                        == audit.declarations.as_ref().map(|(summary, _)| *summary),
                 "node {node} serves other declarations than its archive has"
             );
             report.checked_archive_count +=

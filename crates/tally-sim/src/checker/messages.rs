@@ -7,7 +7,7 @@ use std::time::Duration;
 use tally_history::LogId;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, Checkpoint, ItemKind, NodeSet, RecordBody, RoundId};
-use tally_replica::{ArchivePlan, Block, Commit, Envelope, Message, Write, read_omissions};
+use tally_replica::{Block, Commit, Envelope, Message, Write, read_omissions};
 
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_simulated_time};
@@ -121,8 +121,7 @@ impl Checker<'_> {
                 }
             }
             Write::ArchivePlan(encoded)
-                if decode_versioned(&encoded.to_bytes())
-                    .is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
+                if encoded.decode().is_ok_and(|plan| plan.round.is_some()) =>
             {
                 self.get_round_mut(round)
                     .get_log_mut(id.log)

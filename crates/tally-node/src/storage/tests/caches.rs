@@ -216,7 +216,7 @@ fn corrupt_torn_or_foreign_caches_are_read_as_missing() {
 fn archive_plan_is_stored_only_after_the_queued_outcomes() {
     let disk = Disk::new();
     let mut round = disk.open_round();
-    let plan = || Write::ArchivePlan(encode_versioned(&ArchivePlan::default()).into());
+    let plan = || Write::ArchivePlan(ArchivePlan::default().encode_records().into());
     round.cache.queue_write(CacheWrite::Outcomes("last".into()));
     round.data_store.apply(plan()).unwrap();
     assert_eq!(disk.open_round().cache.read(CacheKey::Outcomes), ["last"]);

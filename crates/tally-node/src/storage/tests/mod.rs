@@ -121,7 +121,7 @@ fn every_kind_of_write_survives_a_restart() {
             Write::Batch(batches[1].clone()),
             Write::Commit("a".into()),
             Write::Batch(batches[0].clone()),
-            Write::ArchivePlan(plan.clone().into()),
+            Write::ArchivePlan(vec![plan.clone().into()].into()),
             Write::Commit("b".into()),
         ],
     );
@@ -155,7 +155,7 @@ fn every_kind_of_write_survives_a_restart() {
         encode_versioned(
             &disk
                 .open_storage()
-                .read_archive_plan(RoundId(1))
+                .read_archive_plan(RoundId(1), PlanScope::Whole)
                 .unwrap()
                 .unwrap()
         ),
@@ -311,7 +311,7 @@ fn failed_write_or_sync_is_never_reported_as_synced() {
 #[test]
 fn every_log_of_the_data_directory_is_synced() {
     let bytes = || Bytes::from("record");
-    let plan = || Write::ArchivePlan(Vec::from(bytes()).into());
+    let plan = || Write::ArchivePlan(vec![bytes()].into());
     for (name, write) in [
         ("commits", Write::Commit(bytes())),
         ("uptime", Write::Uptime(bytes())),
