@@ -1,7 +1,7 @@
 //! Verifies the archive of a round offline, trusting only the committee file.
 //!
-//! [`audit_archive`] reads the archive once, front to back, and keeps the lane totals and 36 bytes
-//! per bid, or about 250 per declared bid. Section numbers in this crate refer to `docs/spec/archive.md`.
+//! [`audit_archive`] reads the archive once, front to back, and keeps the lane totals and about 100 bytes
+//! per bid, or 300 per declared bid. Section numbers in this crate refer to `docs/spec/archive.md`.
 
 mod bids;
 mod claims;
@@ -25,7 +25,6 @@ use std::io::Read;
 use std::sync::Arc;
 
 use rayon::ThreadPool;
-use rayon::prelude::*;
 use tally_crypto::threshold::PublicKeySet;
 use tally_protocol::{
     Checkpoint, Committee, Conclusion, DeclaredTotal, LaneIndex, Ranking, VerifiedRound,
@@ -149,11 +148,8 @@ fn check_full_set(
     } else {
         let (claims, ranked) =
             folded_bids.check_declarations(pool, round, &bids, &result, reader)?;
-        // The first lanes may hold most of the declarations, so each lane is its own task.
-        let lanes = ranked.lanes.par_iter().with_max_len(1);
-        let sums = pool.install(|| lanes.map(|lane| lane.sum_answers(round)).collect());
-        let ranking = Ranking::with_sums(round, &ranked, sums);
-        let declarations = ranking.summarize();
+        let ranking = pool.install(|| Ranking::new(round, &ranked));
+        let declarations = pool.install(|| ranking.summarize());
         report.declared_totals = Some(ranking.list_totals());
         (report.claims, report.declarations) = (claims, Some((declarations, Arc::new(ranked))));
         Conclusion::Declared {

@@ -35,11 +35,13 @@ fn main() -> ExitCode {
                 base_index,
             };
             black_box(table.encode_doubled_sums(scalar, &addend));
+            black_box(table.encode_doubled_combinations(&[&[*scalar; 2]]));
         };
         let mut secret = generate_secret(&mut rng);
         if mark_undefined(&mut secret) {
             multiply(&secret);
             black_box(table.encode_doubled_products(&[secret.0; 2]));
+            black_box(table.encode_doubled_combinations(&[&[secret.0; 2], &[secret.0]]));
             println!("{backend}: ran with undefined secrets");
             continue;
         }

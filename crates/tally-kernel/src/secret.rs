@@ -15,7 +15,10 @@ use crate::curve::{Addend, CURVE_D, Extended};
 use crate::encoding::INVERSE_SQRT_A_MINUS_D;
 use crate::field::{Constant, Field, ONE, SQRT_MINUS_ONE, ZERO};
 use crate::power::{invert_all, invert_with_buffer};
-use crate::rows::{LANES, Rows, list_blocks, load_affine, read_words, write_words};
+use crate::rows::{
+    EXTENDED_IDENTITY, LANES, Rows, list_blocks, load_affine, load_extended, read_words,
+    store_extended, write_words,
+};
 use crate::{PointBytes, Points};
 
 /// The largest magnitude of a digit.
@@ -68,6 +71,16 @@ impl BaseTable {
         self.encode_and_wipe(std::slice::from_ref(secret), Some(addend))
     }
 
+    /// Encodes `2·Σ secrets[i]·base[i]` for each `secrets` of `combinations`. Their lengths are public.
+    ///
+    /// # Panics
+    /// If one has more secrets than there are bases.
+    pub fn encode_doubled_combinations(&self, combinations: &[&[Scalar]]) -> Vec<PointBytes> {
+        let encodings = self.0.encode_combinations(combinations);
+        zeroize::zeroize_stack::<STACK_SIZE>();
+        encodings
+    }
+
     fn encode_and_wipe(
         &self,
         secrets: &[Scalar],
@@ -86,6 +99,8 @@ trait Multiplier: Send + Sync {
         secrets: &[Scalar],
         addend: Option<&SecretAddend<'_>>,
     ) -> Vec<PointBytes>;
+
+    fn encode_combinations(&self, combinations: &[&[Scalar]]) -> Vec<PointBytes>;
 }
 
 struct Table<C: Cpu> {
@@ -159,7 +174,9 @@ impl<C: Cpu> Multiplier for Table<C> {
             || {
                 for tasks in tasks.chunks(INVERSION_BATCH_SIZE) {
                     for &((indices, windows), secret_index) in tasks {
-                        let mut product = multiply_block(self.cpu, windows, &secrets[secret_index]);
+                        let digits =
+                            [Row([add_digit_bias(&secrets[secret_index])]); MAX_LANE_COUNT];
+                        let mut product = multiply_block(self.cpu, windows, &digits);
                         if let Some(addend) = addend {
                             product = add_secret_term(self.cpu, &product, indices, addend);
                         }
@@ -183,6 +200,61 @@ impl<C: Cpu> Multiplier for Table<C> {
         );
         encodings
     }
+
+    #[inline(never)]
+    fn encode_combinations(&self, combinations: &[&[Scalar]]) -> Vec<PointBytes> {
+        let (cpu, count) = (self.cpu, combinations.len());
+        // These never grow, so no copy escapes the wiping.
+        let (mut doubles, mut encodings) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let [mut inverses, mut prefixes] = [(); 2].map(|()| Vec::with_capacity(count));
+        cpu.run(
+            #[inline(always)]
+            || {
+                for secrets in combinations {
+                    assert!(secrets.len() <= self.base_count, "a secret has no base");
+                    let mut sum = Extended::identity(cpu);
+                    for (secrets, (_, windows)) in secrets.chunks(C::LANE_COUNT).zip(&self.blocks) {
+                        let mut digits = [Row([add_digit_bias(&Scalar::ZERO)]); MAX_LANE_COUNT];
+                        for (row, secret) in digits.iter_mut().zip(secrets) {
+                            row.0[0] = add_digit_bias(secret);
+                        }
+                        sum = sum.add(&multiply_block(cpu, windows, &digits));
+                    }
+                    let double = Double::new(add_lanes(cpu, sum));
+                    inverses.push(double.get_denominator());
+                    doubles.push(double);
+                }
+                invert_with_buffer(cpu, &mut inverses, &mut prefixes);
+                for (double, &inverse) in doubles.iter().zip(&inverses) {
+                    encodings.push(write_words(double.encode(inverse).to_rows()[0].0[0]));
+                }
+            },
+        );
+        wipe_buffer(&mut doubles);
+        wipe_buffer(&mut inverses);
+        wipe_buffer(&mut prefixes);
+        encodings
+    }
+}
+
+/// Returns the sum of all lanes of `points`, in each lane.
+#[inline(never)]
+fn add_lanes<C: Cpu>(cpu: C, mut points: Extended<C>) -> Extended<C> {
+    let mut rows = [EXTENDED_IDENTITY; MAX_LANE_COUNT];
+    cpu.run(
+        #[inline(always)]
+        || {
+            for bit in 0..C::LANE_COUNT.ilog2() {
+                store_extended(points, &mut rows, &LANES);
+                points = points.add(&load_extended(
+                    cpu,
+                    &rows,
+                    &LANES.map(|lane| lane ^ 1 << bit),
+                ));
+            }
+            points
+        },
+    )
 }
 
 fn wipe_buffer<T: Copy>(buffer: &mut Vec<T>) {
@@ -223,21 +295,29 @@ fn select_addend<C: Cpu>(cpu: C, entries: &[Addend<C>], numbers: C::Vector) -> A
     selected
 }
 
-/// Returns `secret` times the bases of `windows`.
+/// Returns words of which each 4 bits are a digit plus 8. The sum does not overflow, since `secret < 2^253`.
+#[inline(always)]
+fn add_digit_bias(secret: &Scalar) -> [u64; 4] {
+    crate::scalar::add_words(read_words(secret.as_bytes()), [0x8888_8888_8888_8888; 4])
+}
+
+/// Returns each base of `windows` times the secret whose [`add_digit_bias`] is that lane's row of `digits`.
 #[inline(never)]
-fn multiply_block<C: Cpu>(cpu: C, windows: &[Window<C>], secret: &Scalar) -> Extended<C> {
-    // Each 4 bits of the sum are a digit plus 8. It does not overflow, since `secret < 2^253`.
-    let words = crate::scalar::add_words(read_words(secret.as_bytes()), [0x8888_8888_8888_8888; 4]);
+fn multiply_block<C: Cpu>(
+    cpu: C,
+    windows: &[Window<C>],
+    digits: &[Row<1>; MAX_LANE_COUNT],
+) -> Extended<C> {
     cpu.run(
         #[inline(always)]
         || {
-            let eight = cpu.splat(8);
+            let (eight, words) = (cpu.splat(8), cpu.gather(digits, &LANES, 0));
             let mut product = Extended::identity(cpu);
             for bit_offset in [12, 8, 4, 0] {
                 for (index, window) in windows.iter().enumerate() {
                     let shift = WINDOW_WIDTH * (index as u32 % 4) + bit_offset;
-                    // The barrier hides that all lanes are equal, which would allow a branch.
-                    let word = std::hint::black_box(cpu.splat(words[index / 4]));
+                    // The barrier hides if all lanes are equal, which would allow a branch.
+                    let word = std::hint::black_box(words[index / 4]);
                     let biased = word.shift_right(shift) & cpu.splat(15);
                     let negation_mask = !biased.test_bits(eight);
                     let is_negative = compare_lanes(biased & eight, cpu.splat(0));

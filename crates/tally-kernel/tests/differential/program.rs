@@ -258,6 +258,14 @@ impl State {
             .collect();
         assert_eq!(table.encode_doubled_products(&secrets), expected);
 
+        let secrets = Vec::from_iter(indices.iter().map(|_| input.read_scalar(byte_count)));
+        let combinations = [&secrets[..], &secrets[secrets.len() / 2..]];
+        let expected = combinations.map(|secrets| {
+            let products = secrets.iter().zip(bases.clone());
+            encode_double(products.map(|(secret, base)| secret * base).sum())
+        });
+        assert_eq!(table.encode_doubled_combinations(&combinations), expected);
+
         let secret = input.read_scalar(byte_count);
         let addend = SecretAddend {
             candidates: self.actual.as_slice(),

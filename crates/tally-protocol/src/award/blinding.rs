@@ -3,13 +3,14 @@
 //! A hash hides only what cannot be guessed. A list of a few roster positions can be, and so can the
 //! standing of a neighbour in the Merkle tree. From version 3 on, both are hashed with a secret.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
 
 use rayon::prelude::*;
 use tally_crypto::bid::award::Ciphertext;
 
 use super::Standing;
 use crate::encoding::hash;
+use crate::hash_many::hash_many;
 use crate::merkle::{MerkleTree, compute_root};
 use crate::{CarrierIndex, Digest, Format, ItemId, LaneIndex, VerifiedRound};
 
@@ -29,24 +30,47 @@ pub fn sum_bid_ids(bid_ids: impl IntoIterator<Item = ItemId>) -> ItemId {
     ItemId(bid_ids.into_iter().fold([0; 32], add_id))
 }
 
-/// Puts `declarers`, which are in ascending order, in the order of the draw. It depends on
+/// Returns the indices of `values` in ascending order of those, and of `compare_equal` among equal ones.
+fn sort_indices(
+    values: &[[u8; 32]],
+    compare_equal: impl Fn(usize, usize) -> Ordering,
+) -> Vec<usize> {
+    let get_prefix = |value: &[u8; 32]| u64::from_be_bytes(value.as_chunks().0[0]);
+    let mut entries = Vec::from_iter(values.iter().map(get_prefix).zip(0..));
+    // The prefix decides almost every pair.
+    entries.sort_unstable_by(
+        |&(left_prefix, left): &(_, usize), &(right_prefix, right)| {
+            (left_prefix.cmp(&right_prefix)).then_with(|| {
+                values[left]
+                    .cmp(&values[right])
+                    .then_with(|| compare_equal(left, right))
+            })
+        },
+    );
+    entries.into_iter().map(|(_, index)| index).collect()
+}
+
+/// Returns `declarers`, which may be in any order, in the order of the draw. It depends on
 /// each bid's `R`, which was fixed before anyone could know `seed`.
 pub(super) fn rank_by_ciphertext(
     seed: &Digest,
     lane: LaneIndex,
-    declarers: &mut Vec<(CarrierIndex, Ciphertext)>,
-) {
+    declarers: &[(CarrierIndex, Ciphertext)],
+) -> Vec<(CarrierIndex, Ciphertext)> {
+    let points = Vec::from_iter(declarers.iter().map(|(_, [point, _])| *point));
+    let indices = sort_indices(&points, |left, right| {
+        declarers[left].cmp(&declarers[right])
+    });
     // Colluding carriers can share an `R`. Adjacent ranks would win them more than their share.
-    let mut use_counts = BTreeMap::new();
-    let mut ranked = Vec::from_iter(declarers.drain(..).map(|declarer| {
-        let [point, _] = declarer.1;
-        let use_count = use_counts.entry(point).or_insert(0_u32);
-        let key = hash("tally v3 award draw", &(seed, lane, point, *use_count));
-        *use_count += 1;
-        (key, declarer)
-    }));
-    ranked.sort_unstable_by_key(|(key, _)| *key);
-    declarers.extend(ranked.into_iter().map(|(_, declarer)| declarer));
+    let uses = indices.chunk_by(|left, right| points[*left] == points[*right]);
+    let inputs = (uses.flat_map(|indices| indices.iter().zip(0_u32..)))
+        .map(|(index, use_count)| (seed, lane, &points[*index], use_count));
+    let keys = hash_many("tally v3 award draw", &Vec::from_iter(inputs));
+    let ranks = sort_indices(
+        &Vec::from_iter(keys.into_iter().map(|key| key.0)),
+        |_, _| Ordering::Equal,
+    );
+    Vec::from_iter(ranks.into_iter().map(|index| declarers[indices[index]]))
 }
 
 /// The Merkle tree of a round's standings. From version 3 on, each has a secret salt as its sibling.

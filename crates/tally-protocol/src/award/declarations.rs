@@ -34,7 +34,7 @@ impl LaneDeclarations {
     ///
     /// # Panics
     /// If these are not verified declarations of `round`.
-    pub fn sum_answers(&self, round: &VerifiedRound) -> Vec<Ciphertext> {
+    fn sum_answers(&self, round: &VerifiedRound) -> Vec<Ciphertext> {
         let answers: Vec<_> = self.declarers.iter().map(|declarer| declarer.1).collect();
         sum_prefixes(round.award_key(), &answers)
             .expect("an accepted declaration has canonical points")
@@ -107,17 +107,16 @@ impl Declarations {
             if result.lanes[index].clearing_step.is_none() {
                 lane.non_declarers.clear();
             }
-            let (index, declarers) = (LaneIndex(index as u32), &mut lane.declarers);
-            declarers.sort_unstable();
-            (lane.non_declarers).retain(|carrier| {
-                (declarers.binary_search_by_key(carrier, |declarer| declarer.0)).is_err()
-            });
+            let index = LaneIndex(index as u32);
+            let mut declared = Vec::from_iter(lane.declarers.iter().map(|declarer| declarer.0));
+            declared.sort_unstable();
+            (lane.non_declarers).retain(|carrier| declared.binary_search(carrier).is_err());
             lane.non_declarers.shrink_to_fit();
             let summary = LaneSummary::from(&result.lanes[index.0 as usize]);
             lane.supply = get_clearing_supply(&summary).unwrap_or(0);
             lane.non_declarers.sort_unstable();
             match blinding {
-                Some(_) => rank_by_ciphertext(seed, index, &mut lane.declarers),
+                Some(_) => lane.declarers = rank_by_ciphertext(seed, index, &lane.declarers),
                 None => (lane.declarers)
                     .sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0)),
             }
@@ -129,6 +128,26 @@ impl Declarations {
     /// Returns the number of answers, of which a claim has one per unit.
     pub fn count_declarers(&self) -> usize {
         self.lanes.iter().map(|lane| lane.declarers.len()).sum()
+    }
+
+    /// Returns the `ranks` and `rank_ends` of a [`Ranking`].
+    fn group_ranks(&self, carrier_count: usize) -> (Vec<(LaneIndex, u32)>, Vec<usize>) {
+        let (mut offsets, mut count) = (vec![0; carrier_count], 0);
+        for (carrier, _) in self.lanes.iter().flat_map(|lane| &lane.declarers) {
+            offsets[carrier.0 as usize] += 1;
+        }
+        for offset in &mut offsets {
+            (*offset, count) = (count, count + *offset);
+        }
+        let mut ranks = vec![(LaneIndex(0), 0); count];
+        for (index, lane) in (0..).map(LaneIndex).zip(&self.lanes) {
+            for (rank, (carrier, _)) in (0..).zip(&lane.declarers) {
+                let offset = &mut offsets[carrier.0 as usize];
+                ranks[*offset] = (index, rank);
+                *offset += 1;
+            }
+        }
+        (ranks, offsets)
     }
 
     /// Returns [`DeclarationSummary::list`].
@@ -177,8 +196,10 @@ pub struct Ranking<'a> {
     declarations: &'a Declarations,
     /// For each lane, the sum of the answers ahead of each rank, then that of all.
     sums: Vec<Vec<Ciphertext>>,
-    /// For each carrier, its declared lanes and its rank on each.
-    ranks: Vec<Vec<(LaneIndex, u32)>>,
+    /// The declared lanes of one carrier after another, with its rank on each.
+    ranks: Vec<(LaneIndex, u32)>,
+    /// For each carrier, where its `ranks` end.
+    rank_ends: Vec<usize>,
 }
 
 impl<'a> Ranking<'a> {
@@ -189,27 +210,16 @@ impl<'a> Ranking<'a> {
     pub fn new(round: &'a VerifiedRound, declarations: &'a Declarations) -> Self {
         // The first lanes may hold most of the declarations, so each lane is its own task.
         let lanes = declarations.lanes.par_iter().with_max_len(1);
-        let sums = lanes.map(|lane| lane.sum_answers(round)).collect();
-        Self::with_sums(round, declarations, sums)
-    }
-
-    /// Like [`Self::new`], for a caller that has [`LaneDeclarations::sum_answers`] of every lane.
-    pub fn with_sums(
-        round: &'a VerifiedRound,
-        declarations: &'a Declarations,
-        sums: Vec<Vec<Ciphertext>>,
-    ) -> Self {
-        let mut ranks = vec![Vec::new(); round.manifest().carriers.len()];
-        for (index, lane) in (0..).map(LaneIndex).zip(&declarations.lanes) {
-            for (rank, (carrier, _)) in (0..).zip(&lane.declarers) {
-                ranks[carrier.0 as usize].push((index, rank));
-            }
-        }
+        let (sums, (ranks, rank_ends)) = rayon::join(
+            || lanes.map(|lane| lane.sum_answers(round)).collect(),
+            || declarations.group_ranks(round.manifest().carriers.len()),
+        );
         Self {
             round,
             declarations,
             sums,
             ranks,
+            rank_ends,
         }
     }
 
@@ -246,7 +256,11 @@ impl<'a> Ranking<'a> {
 
     /// Returns the lanes that `carrier` declared, in ascending order, with its rank on each.
     pub fn get_ranks(&self, carrier: CarrierIndex) -> &[(LaneIndex, u32)] {
-        &self.ranks[carrier.0 as usize]
+        let index = carrier.0 as usize;
+        let start = index
+            .checked_sub(1)
+            .map_or(0, |index| self.rank_ends[index]);
+        &self.ranks[start..self.rank_ends[index]]
     }
 
     fn get_standing(&self, carrier: CarrierIndex) -> Standing {
@@ -261,12 +275,12 @@ impl<'a> Ranking<'a> {
 
     /// Returns the standing of every carrier of the roster, in order.
     pub fn list_standings(&self) -> impl Iterator<Item = Standing> {
-        (0..self.ranks.len() as u32).map(|index| self.get_standing(CarrierIndex(index)))
+        (0..self.rank_ends.len() as u32).map(|index| self.get_standing(CarrierIndex(index)))
     }
 
     /// Builds the Merkle tree of [`Self::list_standings`].
     pub fn build_tree(&self) -> StandingTree {
-        let indices = (0..self.ranks.len() as u32).into_par_iter();
+        let indices = (0..self.rank_ends.len() as u32).into_par_iter();
         let standings = indices.map(|index| self.get_standing(CarrierIndex(index)));
         StandingTree::new(standings, self.declarations.blinding)
     }

@@ -100,18 +100,27 @@ impl FoldedBids {
     }
 }
 
-/// Fills [`FoldedBids`] in log order, with one job at a time.
+/// Fills [`FoldedBids`] in log order.
 #[derive(Default)]
 pub(super) struct FoldPrefetcher {
     next_index: usize,
-    pub is_running: bool,
+    pub running_job_count: usize,
 }
 
 impl FoldPrefetcher {
-    pub fn start_job(&mut self, context: &mut Context, bids: &Arc<FoldedBids>) {
-        if self.is_running || self.next_index == bids.batches.len() {
-            return;
+    /// Starts jobs until `max_job_count` of them run.
+    pub fn start_jobs(
+        &mut self,
+        context: &mut Context,
+        bids: &Arc<FoldedBids>,
+        max_job_count: usize,
+    ) {
+        while self.running_job_count < max_job_count && self.next_index < bids.batches.len() {
+            self.start_job(context, bids);
         }
+    }
+
+    fn start_job(&mut self, context: &mut Context, bids: &Arc<FoldedBids>) {
         let (start, mut item_count) = (self.next_index, 0);
         while item_count < JOB_SIZE
             && let Some((_, accepted_flags)) = bids.batches.get(self.next_index)
@@ -119,7 +128,7 @@ impl FoldPrefetcher {
             item_count += accepted_flags.len();
             self.next_index += 1;
         }
-        self.is_running = true;
+        self.running_job_count += 1;
         let (bids, indices) = (bids.clone(), start..self.next_index);
         context.run_job("fold_bids", move |source, _| {
             // A declaration that needs an unreadable batch has it fetched again.

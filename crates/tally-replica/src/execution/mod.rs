@@ -370,7 +370,7 @@ impl Execution {
                 }
                 self.restored_blocks.shrink_to_fit();
             }
-            ExecutionOutput::BidsFolded => self.fold_prefetcher.is_running = false,
+            ExecutionOutput::BidsFolded => self.fold_prefetcher.running_job_count -= 1,
             ExecutionOutput::Snapshot(bytes) => self.snapshotter.handle_output(context, bytes),
             ExecutionOutput::Certificates(certificates) => {
                 self.receipts.handle_stored(context, certificates)
@@ -441,9 +441,10 @@ impl Execution {
         if let Some(bids) = &verifier.closed_bids
             && !round.has_public_claims()
             && !self.closed_kinds.contains(&ItemKind::Claim)
-            && self.scheduler.running_job_count() < context.worker_count()
         {
-            self.fold_prefetcher.start_job(context, &bids.folded_bids);
+            let idle_count =
+                (context.worker_count()).saturating_sub(self.scheduler.running_job_count());
+            (self.fold_prefetcher).start_jobs(context, &bids.folded_bids, idle_count);
         }
         self.importer
             .send_requests(context, peers, self.receipts.block_count(), &self.blocks);

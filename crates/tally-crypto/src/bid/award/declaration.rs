@@ -171,9 +171,11 @@ struct WeightedEquations {
     folded_key: (usize, PublicScalar),
 }
 
-/// Returns `None` if a scalar of the proof is not canonical.
+/// `pair_lists` has [`list_pairs`] of each step of an element. Returns `None` if a scalar of the proof is
+/// not canonical.
 fn weigh_equations(
     key: &AwardKey,
+    pair_lists: &[Vec<[PublicScalar; 2]>],
     input: &DeclarationInput<'_>,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Option<WeightedEquations> {
@@ -184,11 +186,16 @@ fn weigh_equations(
     let coefficient = PublicScalar::from(coefficient);
     let proof = &input.bytes[size_of::<Ciphertext>()..];
     let responses = Responses::parse(key.proof_shape(), transcript, proof)?;
-    let value = (list_pairs(key, step)
-        .into_iter()
-        .zip(responses.get_digit(0)))
-    .map(|([value, answer], &response)| (coefficient * answer.into() + value.into()) * response)
-    .sum();
+    let (mut value, mut answer) = (PublicScalar::ZERO, PublicScalar::ZERO);
+    let pairs = &pair_lists[usize::from(step) % pair_lists.len()];
+    for (pair, &response) in pairs.iter().zip(responses.get_digit(0)) {
+        for (sum, &factor) in [&mut value, &mut answer].into_iter().zip(pair) {
+            if factor != PublicScalar::ZERO {
+                *sum += factor * response;
+            }
+        }
+    }
+    value += coefficient * answer;
 
     let mut weights = [[0; 16]; 3];
     rng.fill_bytes(weights.as_flattened_mut());
@@ -238,10 +245,16 @@ pub fn verify_declarations(
         is_canonical[index / POINT_COUNT] = false;
     }
 
+    let convert_pairs = |step| {
+        Vec::from_iter((list_pairs(key, step).into_iter()).map(|pair| pair.map(PublicScalar::from)))
+    };
+    let pair_lists = Vec::from_iter((0..key.layout.steps_per_element().into()).map(convert_pairs));
     let mut verdicts = vec![Err(BidError::Malformed); inputs.len()];
     let (mut input_indices, mut equations, mut rows) = (Vec::new(), Vec::new(), Vec::new());
     for (row, &(input_index, input)) in candidates.iter().enumerate() {
-        let Some(weighted) = weigh_equations(key, input, rng).filter(|_| is_canonical[row]) else {
+        let Some(weighted) =
+            weigh_equations(key, &pair_lists, input, rng).filter(|_| is_canonical[row])
+        else {
             continue;
         };
         if !input.bytes.starts_with(&input.folded_bid[0]) {

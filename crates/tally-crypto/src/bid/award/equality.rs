@@ -8,6 +8,7 @@ use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use zeroize::Zeroizing;
 
+use crate::PointBytes;
 use crate::encoding::parse_scalar;
 use crate::transcript::Transcript;
 
@@ -60,11 +61,19 @@ pub(super) fn verify_equality(
 }
 
 pub(super) fn derive_challenge(
-    mut transcript: Transcript,
+    transcript: Transcript,
     commitments: impl Iterator<Item = RistrettoPoint>,
 ) -> u128 {
+    hash_commitments(transcript, commitments.map(|point| point.compress().0))
+}
+
+/// [`derive_challenge`] of encoded `commitments`.
+pub(super) fn hash_commitments(
+    mut transcript: Transcript,
+    commitments: impl Iterator<Item = PointBytes>,
+) -> u128 {
     for commitment in commitments {
-        transcript.append(commitment.compress().as_bytes());
+        transcript.append(&commitment);
     }
     let mut challenge = [0; CHALLENGE_SIZE];
     transcript.derive_stream("challenge").fill(&mut challenge);

@@ -58,7 +58,12 @@ pub fn fold_bids(
         return Err(BidError::Malformed);
     }
     let sequences = (ranges.into_iter()).map(|(range, index)| (points.slice(range), index));
-    Ok(fold_ciphertexts(backend, &sequences.collect::<Vec<_>>()))
+    let elements = fold_elements(backend, &sequences.collect::<Vec<_>>()).compress();
+    let pairs = bids
+        .iter()
+        .map(|(bid, ..)| bid.as_chunks().0[0])
+        .zip(elements);
+    Ok(pairs.map(Ciphertext::from).collect())
 }
 
 /// Like [`fold_bids`] for each `(index in bids, clearing step)`, without decompressing them again.
@@ -75,15 +80,12 @@ pub fn fold_verified_bids(
         Ok((bids.get_ciphertext(index)?, get_element_index(layout, step)))
     };
     let sequences: Vec<_> = steps.iter().map(get_sequence).collect::<Result<_, _>>()?;
-    Ok(fold_ciphertexts(key.get_backend(), &sequences))
-}
-
-fn fold_ciphertexts(backend: Backend, sequences: &[(Points<'_>, usize)]) -> Vec<Ciphertext> {
+    let backend = key.get_backend();
     let mut ephemerals = backend.create_identities(0);
-    for (points, _) in sequences {
+    for (points, _) in &sequences {
         ephemerals.append(&points.slice(0..1));
     }
-    let elements = fold_elements(backend, sequences).compress();
+    let elements = fold_elements(backend, &sequences).compress();
     let pairs = ephemerals.compress().into_iter().zip(elements);
-    pairs.map(Ciphertext::from).collect()
+    Ok(pairs.map(Ciphertext::from).collect())
 }

@@ -7,11 +7,12 @@
 use std::sync::LazyLock;
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
-use curve25519_dalek::traits::{MultiscalarMul, VartimeMultiscalarMul};
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
+use tally_kernel::{Backend, BaseTable};
 use zeroize::Zeroizing;
 
-use super::equality::{CHALLENGE_SIZE, derive_challenge};
+use super::equality::{CHALLENGE_SIZE, derive_challenge, hash_commitments};
 use super::{AwardKey, Ciphertext};
 use crate::bid::FIELD_SIZE;
 use crate::bid::one_of_many::derive_generators;
@@ -23,6 +24,9 @@ const MAX_BIT_COUNT: usize = 128;
 
 static GENERATORS: LazyLock<Vec<RistrettoPoint>> =
     LazyLock::new(|| derive_generators(MAX_BIT_COUNT));
+/// It takes up to 8 MB, and only the exchange builds it.
+static GENERATOR_TABLE: LazyLock<BaseTable> =
+    LazyLock::new(|| BaseTable::new(&Backend::detect().import_points(&GENERATORS)));
 
 /// One hidden number.
 pub(super) struct Term {
@@ -127,26 +131,31 @@ pub(super) fn prove_bits(mut statement: Statement, secret: &Scalar, bits: &[Scal
     let (mask_blinding, bit_blinding, secret_nonce) = (&nonces[0], &nonces[1], &nonces[2]);
     let masks = &nonces[3..];
 
-    let commit = |blinding: &Scalar, get_pair: fn(&Scalar, &Scalar) -> [Scalar; 2]| {
+    // The table doubles its results.
+    let list_halves = |blinding: &Scalar, get_pair: fn(&Scalar, &Scalar) -> [Scalar; 2]| {
         let pairs = (bits.iter().zip(masks)).flat_map(|(bit, mask)| get_pair(bit, mask));
-        let scalars = Zeroizing::new([*blinding].into_iter().chain(pairs).collect::<Vec<_>>());
-        RistrettoPoint::multiscalar_mul(&*scalars, &GENERATORS[..scalars.len()])
+        let mut halves = Zeroizing::new(Vec::with_capacity(1 + 2 * bits.len()));
+        halves.extend(([*blinding].into_iter().chain(pairs)).map(|scalar| scalar.div_by_2()));
+        halves
     };
-    let bit_commitment = commit(bit_blinding, |bit, mask| {
-        [*bit, mask * (Scalar::ONE - bit - bit)]
-    });
-    let bit_commitment = bit_commitment.compress().0;
-    let commitments = [
-        commit(mask_blinding, |_, mask| [*mask, -(mask * mask)]),
-        RistrettoPoint::mul_base(secret_nonce),
-    ];
+    let encodings = GENERATOR_TABLE.encode_doubled_combinations(&[
+        &list_halves(bit_blinding, |bit, mask| {
+            [*bit, mask * (Scalar::ONE - bit - bit)]
+        }),
+        &list_halves(mask_blinding, |_, mask| [*mask, -(mask * mask)]),
+        &*Zeroizing::new([secret_nonce.div_by_2()]),
+    ]);
+    let (bit_commitment, commitments) = (encodings[0], encodings.into_iter().skip(1));
     let relation_commitments = statement.relations.iter().map(|relation| {
-        secret_nonce * relation.ephemeral + RistrettoPoint::mul_base(&relation.combine(masks))
+        let masked_sum = RistrettoPoint::mul_base(&relation.combine(masks));
+        (secret_nonce * relation.ephemeral + masked_sum)
+            .compress()
+            .0
     });
     statement.transcript.append(&bit_commitment);
-    let challenge = derive_challenge(
+    let challenge = hash_commitments(
         statement.transcript,
-        commitments.into_iter().chain(relation_commitments),
+        commitments.chain(relation_commitments),
     );
 
     let mut proof = [&challenge.to_le_bytes()[..], &bit_commitment].concat();
