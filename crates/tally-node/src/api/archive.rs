@@ -210,12 +210,17 @@ async fn stream_archive(
         selection.respond(etag, archive.get_known_length(), |range| {
             let (indices, mut skipped_size) = archive.locate_range(&range);
             let mut remaining_size = range.end - range.start;
-            let chunks = api.read_chunks(move || Ok(archive.clone()), indices, options);
+            let lease = api.leases.create_lease(round, &archive);
+            let reader = lease.clone();
+            let chunks = api.read_chunks(move || reader.get_value(), indices, options);
             let trim_chunk = move |chunk: HttpResult<Bytes>| {
                 let _permit = &permit;
-                let chunk = chunk.map_err(|error| {
-                    io::Error::other(api.report_damage(round, &error).0.message)
-                })?;
+                let chunk = chunk.map_err(|error| match lease.get_value() {
+                    Ok(_) => api.report_damage(round, &error),
+                    Err(revocation) => revocation,
+                });
+                let chunk = chunk.map_err(|error| io::Error::other(error.0.message))?;
+                lease.record_progress(chunk.len());
                 let start = std::mem::take(&mut skipped_size) as usize;
                 let size = remaining_size.min((chunk.len() - start) as u64);
                 remaining_size -= size;

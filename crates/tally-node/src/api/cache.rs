@@ -111,24 +111,6 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: one connection keeps every ended round in memory")]
-    async fn known_issue_one_connection_keeps_any_number_of_values() {
-        let cache = Cache::new(1, true);
-        let start_downloads = async {
-            let mut values = Vec::new();
-            for key in 0..13 {
-                values.extend(cache.get_or_load(key, async { Ok(()) }).await.ok());
-            }
-            values
-        };
-        let values = Connection::with_budget(0).run_task(start_downloads).await;
-        assert!(
-            values.len() < 13,
-            "known issue: one connection keeps every ended round in memory"
-        );
-    }
-
-    #[tokio::test]
     async fn evicted_value_is_loaded_again_only_when_nobody_uses_it() {
         let cache = Cache::new(1, false);
         let get = async |key, value: u8| {

@@ -131,11 +131,14 @@ impl DocumentRequest {
         let encoder = get_encoder(self.api.clone(), self.round, document);
         let load = async move {
             let encode = encoder.await?;
-            Ok(run_blocking(move || Representations::new(encode())).await)
+            // The declarations are random points, so gzip would take long and save little.
+            let is_compressible = document != Document::Declarations;
+            Ok(run_blocking(move || Representations::new(encode(), is_compressible)).await)
         };
         let cache = &self.api.get_caches(self.round).documents;
         let representations = cache.get_or_load((self.round, document), load).await?;
-        let mut response = representations.respond(&self.headers);
+        let lease = self.api.leases.create_lease(self.round, &representations);
+        let mut response = representations.respond(lease, &self.headers);
         let status = response.status();
         let policy = if !status.is_success() && status != StatusCode::NOT_MODIFIED {
             // A cache would answer every request for the URL with this 412 or 416.

@@ -9,6 +9,7 @@ mod carriers;
 mod committee;
 mod documents;
 mod ended;
+mod leases;
 mod openapi;
 mod participation;
 mod placements;
@@ -40,6 +41,7 @@ use tower_http::cors::CorsLayer;
 
 use self::awards::RoundAwards;
 use self::cache::Cache;
+use self::leases::Leases;
 pub use self::openapi::get_openapi_document;
 use self::sources::{Caches, SlotCaches};
 use self::status::StatusCache;
@@ -96,6 +98,7 @@ pub(crate) struct Api {
     disk_readers: Arc<Semaphore>,
     /// A permit for each download of an archive that reads ahead.
     fast_downloads: Arc<Semaphore>,
+    leases: Arc<Leases>,
     status: StatusCache,
     /// For the current round, and for those that have ended.
     caches: [Caches; 2],
@@ -133,6 +136,7 @@ impl Api {
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             fast_downloads: Arc::new(Semaphore::new(archive::MAX_FAST_DOWNLOADS)),
             is_behind_proxy: config.is_behind_proxy,
+            leases: Arc::default(),
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),
             awards: Cache::new(4, true),

@@ -1,8 +1,7 @@
 //! Compression, validators and ranges for content that never changes (RFC 9110).
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::ops::{Bound, Range};
-use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
@@ -15,7 +14,7 @@ use headers::{
     IfNoneMatch, IfRange,
 };
 
-use crate::http::attach_guard;
+use super::leases::Lease;
 
 pub(super) fn compress(bytes: &[u8]) -> Bytes {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::default());
@@ -116,32 +115,47 @@ impl Selection {
 }
 
 /// A document in memory, without and with gzip.
-pub(super) struct Representations([(Bytes, ETag); 2]);
+pub(super) struct Representations {
+    plain: (ETag, Bytes),
+    compressed: Option<(ETag, Bytes)>,
+}
 
 impl Representations {
-    pub fn new(encoding: Vec<u8>) -> Self {
-        let compressed = compress(&encoding);
-        Self([encoding.into(), compressed].map(|bytes: Bytes| {
-            let etag = create_etag(&bytes);
-            (bytes, etag)
-        }))
+    pub fn new(encoding: Vec<u8>, is_compressible: bool) -> Self {
+        let attach_etag = |bytes: Bytes| (create_etag(&bytes), bytes);
+        Self {
+            compressed: is_compressible.then(|| attach_etag(compress(&encoding))),
+            plain: attach_etag(encoding.into()),
+        }
     }
 
-    pub fn respond(self: Arc<Self>, request: &HeaderMap) -> Response {
+    fn select(&self, is_gzip: bool) -> &(ETag, Bytes) {
+        self.compressed
+            .as_ref()
+            .filter(|_| is_gzip)
+            .unwrap_or(&self.plain)
+    }
+
+    /// `lease` is that of this document.
+    pub fn respond(&self, lease: Lease<Self>, request: &HeaderMap) -> Response {
         /// Only the frames in flight count against the budget, since all readers share the rest.
         const FRAME_SIZE: usize = 32 << 10;
 
-        let is_gzip = accepts_gzip(request);
-        let (bytes, etag) = self.0[usize::from(is_gzip)].clone();
+        let is_gzip = accepts_gzip(request) && self.compressed.is_some();
+        let (etag, bytes) = self.select(is_gzip);
         let length = Some(bytes.len() as u64);
-        let mut response = Selection::new(request, &etag).respond(etag, length, |range| {
-            // The cache finds this copy for as long as a response holds it.
-            let mut rest =
-                attach_guard(bytes.slice(range.start as usize..range.end as usize), self);
-            let frames = std::iter::from_fn(move || {
-                let frame = rest.split_to(rest.len().min(FRAME_SIZE));
-                (!frame.is_empty()).then_some(std::io::Result::Ok(frame))
-            });
+        let mut response = Selection::new(request, etag).respond(etag.clone(), length, |range| {
+            let (start, end) = (range.start as usize, range.end as usize);
+            // A slice in a stalled connection's queue would keep the whole document.
+            let copy_frame = move |start: usize| {
+                let range = start..end.min(start + FRAME_SIZE);
+                lease.record_progress(range.len());
+                let document = lease.get_value();
+                (document
+                    .map(|document| Bytes::copy_from_slice(&document.select(is_gzip).1[range])))
+                .map_err(|error| io::Error::other(error.0.message))
+            };
+            let frames = (start..end).step_by(FRAME_SIZE).map(copy_frame);
             Body::from_stream(futures_util::stream::iter(frames))
         });
         let has_content = response.status().is_success();

@@ -20,7 +20,7 @@ const INITIAL_GROWTH_FACTOR: usize = 8;
 const MAX_INITIAL_CAPACITY: usize = 128 << 10;
 
 /// Returns `bytes` in a buffer that keeps `guard` until its last clone is dropped.
-pub(crate) fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
+fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
     struct Guarded<T> {
         bytes: Bytes,
         _guard: T,

@@ -17,7 +17,7 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use tally_protocol::api::{ApiError, ErrorCode};
 
-pub(crate) use self::body::{BodyReader, attach_guard};
+pub(crate) use self::body::BodyReader;
 pub(crate) use self::connection::{Connection, Reservation};
 pub(crate) use self::metrics::HttpMetrics;
 pub(crate) use self::server::Server;
