@@ -70,7 +70,8 @@ impl Client {
             report.archive == ArchiveState::Expired || is_past_period && report.summary.is_exported
         });
         let has_no_source = sources.is_empty() && reports.by_peer.len() == self.peers.len();
-        let is_exported = match exporters.len() >= self.inventory.committee.weak_quorum() {
+        let has_honest_exporter = exporters.len() >= self.inventory.committee.weak_quorum();
+        let is_exported = match has_honest_exporter {
             true => is_past_period || has_no_source,
             // Fewer than a weak quorum of the round's firms may have stayed, or know that they deleted it.
             false => {
@@ -84,7 +85,12 @@ impl Client {
         let holders = groups.iter().flat_map(|group| group.iter()).collect();
         self.attempt_part(round, Part::Archive, (reports, holders), || {
             if has_expired && state.archive == ArchiveState::Missing {
-                return self.inventory.storage.mark_expired(round).map(|()| true);
+                let storage = &self.inventory.storage;
+                match has_honest_exporter {
+                    true => storage.mark_exported_by_peers(round)?,
+                    false => storage.mark_expired(round)?,
+                }
+                return Ok(true);
             } else if state.archive == ArchiveState::Expired
                 && !is_past_period
                 && !sources.is_empty()

@@ -296,6 +296,31 @@ fn documents_do_not_replace_a_plan_that_cannot_be_read() {
 }
 
 #[test]
+fn damaged_list_of_declarations_leaves_the_head_readable_and_is_restored() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] =
+        ["source", "target"].map(|name| open_fixture("0.3.0", &directory.path().join(name)));
+    let read_plan = |scope| target.storage.read_archive_plan(ROUND, scope).unwrap();
+    let mut plan = read_plan(PlanScope::Whole).unwrap();
+    let (round, _) = target.storage.read_declared_round(ROUND).unwrap();
+    let declarations = plan.declarations.as_mut().unwrap();
+    declarations.totals = declarations.list_totals(&round);
+    for inventory in [&source, &target] {
+        inventory.storage.store_plan(ROUND, &plan).unwrap();
+    }
+    source.inspect_round(ROUND);
+    let path = directory.path().join("target/data/round-1/archive-plan");
+    let mut bytes = std::fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    assert!(read_plan(PlanScope::Head).unwrap().lacks_declaration_list());
+    assert!(read_plan(PlanScope::Whole).is_none());
+
+    let _backfill = start_backfill(source, &target, |_| {});
+    wait_until(|| read_plan(PlanScope::Whole).as_ref() == Some(&plan));
+}
+
+#[test]
 fn torn_notice_is_not_published() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("fixture");
@@ -527,6 +552,30 @@ fn create_source_and_target(root: &Path) -> [Arc<Inventory>; 2] {
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     [source, target]
+}
+
+#[test]
+fn part_of_a_round_that_a_weak_quorum_has_deleted_is_deleted() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] =
+        ["source", "target"].map(|name| open_fixture("0.3.0", &directory.path().join(name)));
+    source.inspect_round(ROUND);
+    std::fs::remove_file(directory.path().join("target/data/round-1/archive-plan")).unwrap();
+    let has_bids_after = |period| {
+        let storage = &target.storage;
+        (storage.delete_expired_rounds(period, crate::get_wall_time())).unwrap();
+        storage.has_batches(ROUND).unwrap()
+    };
+    target.storage.mark_expired(ROUND).unwrap();
+    assert!(has_bids_after(Duration::ZERO));
+    target.storage.unmark_expired(ROUND).unwrap();
+    let _backfill = start_backfill(source, &target, |reply| {
+        if let Reply::Report(report) = reply {
+            report.archive = ArchiveState::Expired;
+        }
+    });
+    wait_until(|| target.is_expired(ROUND));
+    assert_eq!([CENTURY, Duration::ZERO].map(has_bids_after), [true, false]);
 }
 
 /// Release 0.3.0 left no marker when it deleted a round.

@@ -18,6 +18,8 @@ use super::owner::lock_directory;
 use super::slots::SLOT_PREFIX;
 use super::{ROUND_PREFIX, Storage};
 
+const PEER_EXPORT_TEXT: &[u8] = b"exported by a weak quorum\n";
+
 /// The node's use of its disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskStatus {
@@ -79,6 +81,17 @@ impl Storage {
         replace_file(&self.get_expiry_marker_path(round), &[])
     }
 
+    /// Does [`Self::mark_expired`] if an honest peer has exported the archive. Retention then deletes the part
+    /// of it that this node has.
+    pub fn mark_exported_by_peers(&self, round: RoundId) -> Result<()> {
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        replace_file(&self.get_expiry_marker_path(round), &[PEER_EXPORT_TEXT])
+    }
+
+    fn is_exported_by_peers(&self, round: RoundId) -> bool {
+        fs::read(self.get_expiry_marker_path(round)).is_ok_and(|text| text == PEER_EXPORT_TEXT)
+    }
+
     pub fn unmark_expired(&self, round: RoundId) -> Result<()> {
         let path = self.get_expiry_marker_path(round);
         allow_missing(fs::remove_file(&path))
@@ -134,7 +147,9 @@ impl Storage {
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
         let (mut has_deleted, mut first_error) = (false, None);
         for stored in self.list_ended_rounds()? {
-            let is_deletable = stored.is_exported || stored.is_abandoned;
+            let is_deletable = stored.is_exported
+                || stored.is_abandoned
+                || self.is_exported_by_peers(stored.round);
             if is_deletable && now >= stored.end_time + period {
                 has_deleted |= stored.batch_bytes > 0;
                 first_error = first_error.or(self.expire_round(&stored).err());

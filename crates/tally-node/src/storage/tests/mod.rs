@@ -883,22 +883,6 @@ fn start_with_an_uncertified_successor_can_be_undone_until_a_quorum_runs_it() {
     assert!(!disk.get_path("keys/succession-0").exists());
 }
 
-/// Backfill marks such a round as expired, and no node has an archive that could be exported.
-#[test]
-#[should_panic(expected = "known issue: retention keeps a part of an expired round")]
-fn known_issue_part_of_a_round_that_peers_have_deleted_is_deleted() {
-    let (disk, (batches, _)) = (Disk::new(), create_batches(1));
-    disk.store_batches(&[&batches]);
-    let storage = disk.open_storage();
-    (storage.end_round(create_checkpoint(1), Timestamp(0))).unwrap();
-    storage.mark_expired(RoundId(1)).unwrap();
-    (storage.delete_expired_rounds(Duration::ZERO, Timestamp(1))).unwrap();
-    assert!(
-        !storage.has_batches(RoundId(1)).unwrap(),
-        "known issue: retention keeps a part of an expired round"
-    );
-}
-
 #[test]
 fn error_in_one_round_does_not_stop_retention() {
     let (disk, (batches, _)) = (Disk::new(), create_batches(1));
