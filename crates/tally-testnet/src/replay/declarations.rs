@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -31,6 +32,10 @@ pub struct DeclarationOptions {
     /// check the awards. --claim-period-ms must cover this time and the proving.
     #[arg(long)]
     pub declare_ms: Option<u32>,
+    /// Start to declare this long after the close, so that several generators start together
+    /// [default: once the declarations are proved].
+    #[arg(long, requires = "declare_ms")]
+    pub declare_at_ms: Option<u32>,
     /// The share of the carriers that do not declare.
     #[arg(long, default_value_t = 0, requires = "declare_ms")]
     #[arg(value_parser = clap::value_parser!(u32).range(0..=100))]
@@ -221,8 +226,8 @@ impl Replay<'_> {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };
-        let timeout = self.options.get_timeout()
-            + std::time::Duration::from_millis(round.manifest().claim_period_ms);
+        let timeout =
+            self.options.get_timeout() + Duration::from_millis(round.manifest().claim_period_ms);
         tokio::time::timeout(timeout, wait_for_end)
             .await
             .context("the round did not end")
@@ -240,12 +245,17 @@ impl Replay<'_> {
         let (bids, workload) = (self.select_bids(outcomes, &summaries), self.workload);
         let prepared = self.prepare_declarations(round, &bids, &summaries)?;
 
+        let close_time_ms = self.close_time_ms.borrow().unwrap_or_default();
+        let declare_at_ms = self.options.declarations.declare_at_ms.unwrap_or_default();
+        sleep_until_wall_time(close_time_ms + f64::from(declare_at_ms)).await;
         let (start_ms, mut tasks) = (get_wall_time_ms(), JoinSet::new());
         for (index, (carrier, submissions)) in prepared.into_iter().enumerate() {
             let send_at_ms = start_ms + f64::from(duration_ms) * index as f64 / bids.len() as f64;
             sleep_until_wall_time(send_at_ms).await;
             let client = clients[index % clients.len()].clone();
             let options = SubmitOptions {
+                timeout: Duration::from_millis(round.manifest().claim_period_ms)
+                    .max(SubmitOptions::default().timeout),
                 round: Some(round.clone()),
                 ..SubmitOptions::default()
             };
@@ -259,10 +269,7 @@ impl Replay<'_> {
                 (carrier, items, send_at_ms, get_wall_time_ms())
             });
         }
-        let (answers, close_time_ms) = (
-            tasks.join_all().await,
-            self.close_time_ms.borrow().unwrap_or_default(),
-        );
+        let answers = tasks.join_all().await;
         let sending_ms = get_wall_time_ms() - start_ms;
         let [table_path, summary_path] =
             FILE_NAMES.map(|name| self.options.output_directory.join(name));
@@ -298,6 +305,7 @@ impl Replay<'_> {
             "carrier_count": answers.len(),
             "declaration_count": statuses.len(),
             "accepted_count": statuses.values().filter(|status| **status == ItemStatus::Accepted).count(),
+            "sent_at_ms": start_ms - close_time_ms,
             "sending_ms": sending_ms,
             "receipt_p50_ms": p50,
             "receipt_p99_ms": p99,
@@ -319,14 +327,22 @@ impl Replay<'_> {
         }
 
         let key = &self.exchange.deployment.exchange_key;
-        let published = clients[0].get_declarations(round, key).await?;
+        let mut published = clients[0].get_declarations(round, key).await?;
+        let is_only_generator = self.options.get_generator().count == 1;
+        if !is_only_generator {
+            for lane in &mut Arc::make_mut(&mut published.declarations).lanes {
+                (lane.declarers).retain(|(carrier, _)| bids.contains_key(carrier));
+            }
+        }
         let declarations = &published.declarations;
         let awards =
             tokio::task::block_in_place(|| Awards::derive(round, key, &summaries, declarations))?;
-        let decisions =
-            tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
-        summary["decisions"] = serde_json::to_value(decisions)?;
-        std::fs::write(summary_path, format!("{summary:#}\n"))?;
+        if is_only_generator {
+            let decisions =
+                tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
+            summary["decisions"] = serde_json::to_value(decisions)?;
+            std::fs::write(summary_path, format!("{summary:#}\n"))?;
+        }
         check_decisions(&published, &awards, &bids, &summaries, statuses)
     }
 }
