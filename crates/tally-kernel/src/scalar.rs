@@ -142,7 +142,7 @@ fn split_words(value: u128) -> [u64; 2] {
 
 /// Returns `left + right`, discarding the carry out of the top word.
 #[inline]
-pub(crate) fn add_words<const N: usize>(mut left: [u64; N], right: [u64; N]) -> [u64; N] {
+fn add_words<const N: usize>(mut left: [u64; N], right: [u64; N]) -> [u64; N] {
     let mut carry = false;
     for (word, addend) in left.iter_mut().zip(right) {
         (*word, carry) = word.carrying_add(addend, carry);

@@ -298,7 +298,13 @@ fn select_addend<C: Cpu>(cpu: C, entries: &[Addend<C>], numbers: C::Vector) -> A
 /// Returns words of which each 4 bits are a digit plus 8. The sum does not overflow, since `secret < 2^253`.
 #[inline(always)]
 fn add_digit_bias(secret: &Scalar) -> [u64; 4] {
-    crate::scalar::add_words(read_words(secret.as_bytes()), [0x8888_8888_8888_8888; 4])
+    let mut carry = 0;
+    read_words(secret.as_bytes()).map(|word| {
+        let sum = u128::from(word) + u128::from(carry) + 0x8888_8888_8888_8888;
+        // Without the barrier, the compiler branches on the carry.
+        carry = std::hint::black_box((sum >> 64) as u64);
+        sum as u64
+    })
 }
 
 /// Returns each base of `windows` times the secret whose [`add_digit_bias`] is that lane's row of `digits`.
