@@ -23,6 +23,7 @@ U8 = Annotated[int, 1]
 U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
+U128 = Annotated[int, 16]
 
 
 def encode(value: Any, schema: Any = None) -> bytes:

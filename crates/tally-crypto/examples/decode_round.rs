@@ -1,10 +1,10 @@
-//! Measures, on one core, the decoding of 800,000 bids with ordinary and with colluding prices.
+//! Measures, on one core, the decoding of 20 bids for each carrier with ordinary and with colluding prices.
 //!
 //! `cargo run --release --example decode_round STEPS_PER_ELEMENT CARRIER_COUNT PLACEMENT SIZE`
 //!
 //! | Placement | Meaning of `SIZE` |
 //! |---|---|
-//! | `ordinary` | The deviation of prices in steps, on 3,000 lanes whose busiest has 30,000 bids |
+//! | `ordinary` | The deviation of prices in steps, on lanes whose busiest has over half of the carriers |
 //! | `corner` | The bids on each lane, all at the top step of one element |
 //! | `centre` | The bids on each lane, spread evenly over one element |
 //!
@@ -23,12 +23,11 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use tally_crypto::bid::{BidLayout, CollisionSearch, Decoder, Walks};
 
-const BID_COUNT: u32 = 800_000;
-
 /// A lane's popularity is `1 / (rank + 4)`, and its prices are bell-shaped.
-fn generate_ordinary_lanes(deviation: u32, rng: &mut impl Rng) -> Vec<Vec<u32>> {
+fn generate_ordinary_lanes(bid_count: u32, deviation: u32, rng: &mut impl Rng) -> Vec<Vec<u32>> {
+    let ranks = 0..bid_count / 800 * 3;
     let get_popularity = |rank: u32| 1.0 / f64::from(rank + 4);
-    let scale = f64::from(BID_COUNT) / (0..3_000).map(get_popularity).sum::<f64>();
+    let scale = f64::from(bid_count) / ranks.clone().map(get_popularity).sum::<f64>();
     let generate_lane = |rank| {
         let lowest_step = rng.next_u32() % (256 - 6 * deviation);
         let mut histogram = vec![0; 256];
@@ -38,7 +37,7 @@ fn generate_ordinary_lanes(deviation: u32, rng: &mut impl Rng) -> Vec<Vec<u32>> 
         }
         histogram
     };
-    (0..3_000).map(generate_lane).collect()
+    ranks.map(generate_lane).collect()
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -49,25 +48,26 @@ fn main() -> Result<(), Box<dyn Error>> {
     let layout = BidLayout::new(256, digit_count.parse()?, carrier_count.parse()?)?;
     let (digit_count, size) = (usize::from(layout.steps_per_element()), size.parse()?);
     let mut rng = ChaCha20Rng::seed_from_u64(std::process::id().into());
+    let bid_count = 20 * layout.carrier_count();
     let fill_lanes = |first_step: usize| {
         let mut histogram = vec![0; 256];
         histogram[first_step..digit_count].fill(size / (digit_count - first_step) as u32);
-        vec![histogram; (BID_COUNT / size) as usize]
+        vec![histogram; (bid_count / size) as usize]
     };
     let histograms = match placement.as_str() {
-        "ordinary" => generate_ordinary_lanes(size, &mut rng),
+        "ordinary" => generate_ordinary_lanes(bid_count, size, &mut rng),
         "corner" => fill_lanes(digit_count - 1),
         "centre" => fill_lanes(0),
         _ => return Err("expected the placement ordinary, corner or centre".into()),
     };
     let (backend, base) = (
         backend::get_backend(),
-        u64::from(layout.carrier_count()) + 1,
+        u128::from(layout.carrier_count()) + 1,
     );
     let encode_element = |counts: &[u32]| {
         let plaintext = counts
             .iter()
-            .rfold(0, |sum, &count| sum * base + u64::from(count));
+            .rfold(0, |sum, &count| sum * base + u128::from(count));
         RistrettoPoint::mul_base(&plaintext.into())
     };
     let encode_lane = |lane: &Vec<u32>| {

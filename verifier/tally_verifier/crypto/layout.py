@@ -7,7 +7,7 @@ from functools import cached_property
 
 from ..errors import require
 
-_MAX_CARRIER_COUNTS = {1: 2**32 - 1, 2: 10_000_000, 3: 500_000, 4: 60_000}
+_MAX_CARRIER_COUNTS = {1: 2**32 - 1, 2: 10_000_000, 3: 500_000, 4: 500_000}
 
 
 @dataclass(frozen=True)

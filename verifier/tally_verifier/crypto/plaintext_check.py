@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Annotated
 
-from ..borsh import U16, U64, decode
+from ..borsh import U16, U64, U128, decode
 from ..errors import require
 from .bids import Ciphertext
 from .decryption import Total
@@ -22,9 +22,14 @@ class HardElement:
 
 
 @dataclass(frozen=True)
+class SolvedWideElement:
+    value: U128
+
+
+@dataclass(frozen=True)
 class ReportedElement:
     index: U16
-    element: SolvedElement | HardElement
+    element: SolvedElement | HardElement | SolvedWideElement
 
 
 @dataclass(frozen=True)
@@ -70,10 +75,13 @@ def _parse_report(report: bytes, point_count: int) -> list[Point]:
             f"index {entry.index} is not in {next_index}..{point_count - 1}",
         )
         next_index = entry.index + 1
-        if isinstance(entry.element, SolvedElement):
-            points[entry.index] = entry.element.value * GENERATOR
-        else:
+        if isinstance(entry.element, HardElement):
             points[entry.index] = decode_point(entry.element.point)
+            continue
+        value = entry.element.value
+        is_wide = isinstance(entry.element, SolvedWideElement)
+        require(is_wide == (value >= 2**64), f"the wide element {value} is below 2^64")
+        points[entry.index] = value * GENERATOR
     return points
 
 

@@ -92,6 +92,10 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value_t = Manifest::DEFAULT_STEP_COUNT)]
     #[arg(value_parser = clap::value_parser!(u16).range(2..=256))]
     step_count: u16,
+    /// The price steps in each encrypted element [default: 4 for up to 60,000 carriers, then 3]. With up to
+    /// 500,000, 4 makes bids a fifth smaller and cheaper to check, but busy lanes delay the result.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..=4))]
+    steps_per_element: Option<u8>,
     /// The allowance for transit and clock skew between nodes at the close.
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Manifest::DEFAULT_GRACE_MS)]
     grace_ms: u32,
@@ -195,7 +199,8 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         carriers: tally_protocol::Roster::from_iter(carriers),
         ..Manifest::default()
     };
-    manifest.steps_per_element = BidLayout::choose_steps_per_element(manifest.get_lane_capacity());
+    manifest.steps_per_element = (arguments.steps_per_element)
+        .unwrap_or_else(|| BidLayout::choose_steps_per_element(manifest.get_lane_capacity()));
     manifest.validate()?;
     let (size, limit) = (encode(&manifest).len(), MAX_MANIFEST_SIZE);
     ensure!(

@@ -7,9 +7,13 @@ use super::one_of_many::Shape;
 
 const MAX_STEP_COUNT: u16 = 256;
 
-/// The largest roster for 1, 2, 3 and 4 steps per element. Up to these sizes the worst lane has
-/// fewer than 2^59 candidates, and the search's offsets fit in 64 bits (journal/shared-search.md).
-const MAX_CARRIER_COUNTS: [u32; 4] = [u32::MAX, 10_000_000, 500_000, 60_000];
+/// The largest roster for which 1, 2, 3 and 4 steps per element are the default. Up to these sizes the
+/// worst lane has fewer than 2^59 candidates (journal/shared-search.md).
+const DEFAULT_CARRIER_COUNTS: [u32; 4] = [u32::MAX, 10_000_000, 500_000, 60_000];
+/// The largest roster that allows them. Four steps above their default make a bid a fifth smaller and
+/// cheaper, but a busy lane then delays the result by seconds, and the worst one by many minutes. Choose
+/// them if the nodes' links or workers limit the rate (journal/wide-plaintexts.md).
+const MAX_CARRIER_COUNTS: [u32; 4] = [u32::MAX, 10_000_000, 500_000, 500_000];
 
 /// Parameters that [`BidLayout::new`] refuses.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -78,10 +82,10 @@ impl BidLayout {
         })
     }
 
-    /// Returns the largest `steps_per_element`, and so the smallest bids, that [`Self::new`]
-    /// accepts for `carrier_count`.
+    /// Returns the largest `steps_per_element`, and so the smallest bids, with which any lane of
+    /// `carrier_count` carriers decodes within a minute.
     pub fn choose_steps_per_element(carrier_count: u32) -> u8 {
-        MAX_CARRIER_COUNTS
+        DEFAULT_CARRIER_COUNTS
             .iter()
             .map(|&limit| u8::from(carrier_count <= limit))
             .sum()
@@ -138,10 +142,10 @@ impl BidLayout {
     }
 
     /// Returns the plaintext element with the first `k` of `digits`, lowest first.
-    pub(super) fn pack_digits(&self, digits: impl IntoIterator<Item = u64>) -> u64 {
+    pub(super) fn pack_digits(&self, digits: impl IntoIterator<Item = u64>) -> u128 {
         self.digit_weights()
             .zip(digits)
-            .map(|(weight, digit)| weight * digit)
+            .map(|(weight, digit)| u128::from(weight) * u128::from(digit))
             .sum()
     }
 

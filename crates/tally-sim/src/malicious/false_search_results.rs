@@ -42,8 +42,9 @@ impl Behaviour for FalseSearchResults {
                 .iter()
                 .filter_map(|trail| trail.element)
                 .chain([u32::MAX]);
-            let solutions = elements
-                .flat_map(|element| [0, u64::MAX].map(|plaintext| Solution { element, plaintext }));
+            let solutions = elements.flat_map(|element| {
+                [0, u128::MAX].map(|plaintext| Solution { element, plaintext })
+            });
             context.send_forgery(sender.into(), Message::Solutions(solutions.collect()));
             self.send_message(context, context.honest_nodes, message.clone());
         }
@@ -56,7 +57,7 @@ impl Behaviour for FalseSearchResults {
                 for trail in trails {
                     trail.offset = trail
                         .offset
-                        .wrapping_add(1 + u64::from(trail.element.is_some()));
+                        .wrapping_add(1 + u128::from(trail.element.is_some()));
                 }
             }
             Message::Solutions(solutions) => {

@@ -16,7 +16,7 @@ pub struct LanePlaintext {
     pub(super) layout: BidLayout,
     pub(super) bid_count: u32,
     /// `μ_j` of each solved element. Clones share it, since a node copies all lanes of a round.
-    pub(super) plaintexts: Arc<[Option<u64>]>,
+    pub(super) plaintexts: Arc<[Option<u128>]>,
     /// Every `μ_j·G`, or nothing if no element is hard.
     pub(super) elements: PointBatch,
 }
@@ -65,7 +65,7 @@ impl LanePlaintext {
 
     /// Returns `Σ weights[j]·μ_j` over the solved elements.
     pub(crate) fn weigh_solved_elements(&self, weights: &[Scalar]) -> Scalar {
-        let weigh = |(value, weight): (&Option<u64>, _)| {
+        let weigh = |(value, weight): (&Option<u128>, _)| {
             Some(Scalar::from(value.filter(|value| *value != 0)?) * weight)
         };
         self.plaintexts.iter().zip(weights).filter_map(weigh).sum()
@@ -73,7 +73,7 @@ impl LanePlaintext {
 
     /// Returns the plaintext of element `index` if its lowest digits are `counts`. Further digits are
     /// past the last step, so nobody publishes them, and they are searched.
-    fn check_counts(&self, index: usize, counts: &[u32]) -> Option<u64> {
+    fn check_counts(&self, index: usize, counts: &[u32]) -> Option<u128> {
         let spare_count = counts
             .iter()
             .try_fold(self.bid_count, |rest, &count| rest.checked_sub(count))?;
@@ -92,27 +92,29 @@ impl LanePlaintext {
             .layout
             .to_single_element(self.layout.steps_per_element() - counts.len() as u8);
         let decoder = Decoder::with_backend(layout, backend).with_candidate_limit(u64::MAX);
-        Some(plaintext + weight * decoder.decode_lane(&quotient, spare_count).ok()?.plaintexts[0]?)
+        let upper_digits = decoder.decode_lane(&quotient, spare_count).ok()?.plaintexts[0]?;
+        Some(plaintext + u128::from(weight) * upper_digits)
     }
 }
 
 /// Lists the digits of the solved `plaintexts`, lowest first. A top digit is not reduced, so a
 /// plaintext that is too large exceeds the lane's bid count.
-fn list_solved_counts(layout: BidLayout, plaintexts: &[Option<u64>]) -> impl Iterator<Item = u64> {
+fn list_solved_counts(layout: BidLayout, plaintexts: &[Option<u128>]) -> impl Iterator<Item = u64> {
     plaintexts.iter().flatten().flat_map(move |&plaintext| {
         let digit_numbers = 1..=layout.steps_per_element();
         digit_numbers
             .zip(layout.digit_weights())
             .map(move |(number, weight)| {
-                if number == layout.steps_per_element() {
-                    plaintext / weight
-                } else {
-                    plaintext / weight % layout.base()
-                }
+                let quotient = plaintext / u128::from(weight);
+                let count = match number == layout.steps_per_element() {
+                    true => quotient,
+                    false => quotient % u128::from(layout.base()),
+                };
+                u64::try_from(count).unwrap_or(u64::MAX)
             })
     })
 }
 
-pub(super) fn count_solved_bids(layout: BidLayout, plaintexts: &[Option<u64>]) -> u64 {
+pub(super) fn count_solved_bids(layout: BidLayout, plaintexts: &[Option<u128>]) -> u64 {
     list_solved_counts(layout, plaintexts).fold(0, u64::saturating_add)
 }

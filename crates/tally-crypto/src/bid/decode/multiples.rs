@@ -13,7 +13,7 @@ impl BaseMultiples {
     pub(super) fn new(backend: Backend) -> Self {
         let mut table = backend.create_identities(0);
         let mut power = backend.import_points(&[RISTRETTO_BASEPOINT_POINT]);
-        for _ in 0..size_of::<u64>() {
+        for _ in 0..size_of::<u128>() {
             let mut multiples = backend.create_identities(1);
             for _ in 0..u8::BITS {
                 let mut upper_half = power.select(vec![0; multiples.len()]);
@@ -31,20 +31,22 @@ impl BaseMultiples {
     }
 
     /// Returns `value·G` for each of `values`, with at most one addition per byte.
-    pub(super) fn multiply_base(&self, values: impl IntoIterator<Item = u64>) -> PointBatch {
-        let values: Vec<_> = values.into_iter().map(u64::to_le_bytes).collect();
+    pub(super) fn multiply_base(&self, values: impl IntoIterator<Item = u128>) -> PointBatch {
+        let values: Vec<_> = values.into_iter().collect();
+        let used_bytes = values
+            .iter()
+            .fold(0, |bits, value| bits | value)
+            .to_le_bytes();
         let select_terms = |position: usize| {
             self.0.select(
                 values
                     .iter()
-                    .map(|bytes| 256 * position + usize::from(bytes[position])),
+                    .map(|value| 256 * position + usize::from(value.to_le_bytes()[position])),
             )
         };
         let mut sums = select_terms(0);
-        for position in 1..size_of::<u64>() {
-            if values.iter().any(|bytes| bytes[position] != 0) {
-                sums.add_each(&select_terms(position));
-            }
+        for position in (1..used_bytes.len()).filter(|position| used_bytes[*position] != 0) {
+            sums.add_each(&select_terms(position));
         }
         sums
     }

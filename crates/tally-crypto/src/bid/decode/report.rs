@@ -19,6 +19,8 @@ pub enum ReportedElement {
     Solved(u64),
     /// `μ·G`, of an element with more bids.
     Hard(PointBytes),
+    /// A solved `μ` of at least 2^64, which only four steps an element and a large roster give.
+    SolvedWide(u128),
 }
 
 impl Decoder {
@@ -33,7 +35,8 @@ impl Decoder {
                 let is_easy = || count_solved_bids(self.layout, &[plaintext]) < self.max_bid_count;
                 let element = match plaintext {
                     Some(0) => continue,
-                    Some(value) if is_easy() => ReportedElement::Solved(value),
+                    Some(value) if is_easy() => (value.try_into())
+                        .map_or(ReportedElement::SolvedWide(value), ReportedElement::Solved),
                     Some(value) => encode_hard(&self.base_multiples.multiply_base([value])),
                     None => encode_hard(&lane.elements.select([index])),
                 };
@@ -58,7 +61,7 @@ impl Decoder {
     }
 
     /// Returns the lanes of `report`, which have `bid_counts`, or `None` if an index is out of order or
-    /// out of range, or a point is invalid.
+    /// out of range, or an element is not canonical.
     pub(crate) fn parse_report(
         &self,
         report: &ReportedPlaintext,
@@ -75,7 +78,9 @@ impl Decoder {
             next_index = index + 1;
             let (plaintexts, hard_encodings) = lanes.get_mut(index / element_count)?;
             plaintexts[index % element_count] = match element {
-                ReportedElement::Solved(value) => Some(value),
+                ReportedElement::Solved(value) => Some(value.into()),
+                ReportedElement::SolvedWide(value) if value > u64::MAX.into() => Some(value),
+                ReportedElement::SolvedWide(_) => return None,
                 ReportedElement::Hard(encoding) => {
                     hard_encodings.push(encoding);
                     None
@@ -87,7 +92,7 @@ impl Decoder {
             if !hard_encodings.is_empty() {
                 let values = plaintexts
                     .iter()
-                    .map(|value: &Option<u64>| value.unwrap_or(0));
+                    .map(|value: &Option<u128>| value.unwrap_or(0));
                 let mut table = self.base_multiples.multiply_base(values);
                 table.append(&backend.decompress(&hard_encodings).ok()?);
                 let mut rows = Vec::from_iter(0..element_count);

@@ -18,7 +18,7 @@ pub(super) struct LaneSearch<'a> {
     base_multiples: &'a BaseMultiples,
     elements: Points<'a>,
     /// The discrete logarithm of each solved element.
-    pub(super) plaintexts: Vec<Option<u64>>,
+    pub(super) plaintexts: Vec<Option<u128>>,
     /// `−cube·row_stride·G` for the cubes of the longest row so far, with the current table.
     row_steps: PointBatch,
 }
@@ -45,10 +45,10 @@ impl<'a> LaneSearch<'a> {
     /// Looks for every unsolved element in `shell`. Returns the number of giant steps taken.
     /// Successive calls with one table must pass the shells in order, starting at 0.
     pub(super) fn search_shell(&mut self, table: &BabyTable, shell: u64) -> u64 {
-        let strides: Vec<u64> = self
+        let strides: Vec<u128> = self
             .layout
             .digit_weights()
-            .map(|weight| weight * table.side())
+            .map(|weight| u128::from(weight) * u128::from(table.side()))
             .collect();
         // Along a row, the second coordinate rises and the first falls.
         let row_stride = strides.get(1).map_or(0, |second| second - strides[0]);
@@ -56,7 +56,11 @@ impl<'a> LaneSearch<'a> {
         if shell == 0 {
             self.row_steps = row_step;
         } else if row_stride > 0 {
-            row_step.subtract_each(&self.base_multiples.multiply_base([shell * row_stride]));
+            row_step.subtract_each(
+                &self
+                    .base_multiples
+                    .multiply_base([u128::from(shell) * row_stride]),
+            );
             self.row_steps.append(&row_step);
         }
 
@@ -84,7 +88,7 @@ impl<'a> LaneSearch<'a> {
             &row_lengths,
             |start, cube, fingerprint| {
                 for offset in table.find_candidates(fingerprint) {
-                    let corner = rows[start % rows.len()].0 + cube as u64 * row_stride;
+                    let corner = rows[start % rows.len()].0 + cube as u128 * row_stride;
                     candidates.push((unsolved[start / rows.len()], corner + offset));
                 }
             },
@@ -94,7 +98,7 @@ impl<'a> LaneSearch<'a> {
     }
 
     /// Records each `(element index, plaintext)` pair for which the element is `plaintext·G`.
-    fn confirm_candidates(&mut self, candidates: &[(usize, u64)]) {
+    fn confirm_candidates(&mut self, candidates: &[(usize, u128)]) {
         let mut differences = self
             .base_multiples
             .multiply_base(candidates.iter().map(|pair| pair.1));
@@ -111,15 +115,17 @@ impl<'a> LaneSearch<'a> {
 
 /// Returns the first corner and the cube count of each row of `shell`. A row fixes every coordinate
 /// but the first two. `strides` holds the plaintext distance between cubes along each coordinate.
-pub(super) fn list_rows(strides: &[u64], shell: u64) -> Vec<(u64, u64)> {
+pub(super) fn list_rows(strides: &[u128], shell: u64) -> Vec<(u128, u64)> {
     match strides {
         [] => Vec::new(),
-        [first] => vec![(shell * first, 1)],
-        [first, _] => vec![(shell * first, shell + 1)],
+        [first] => vec![(u128::from(shell) * first, 1)],
+        [first, _] => vec![(u128::from(shell) * first, shell + 1)],
         [lower @ .., last] => (0..=shell)
             .flat_map(|coordinate| {
                 let rows = list_rows(lower, shell - coordinate).into_iter();
-                rows.map(move |(corner, cube_count)| (corner + coordinate * last, cube_count))
+                rows.map(move |(corner, cube_count)| {
+                    (corner + u128::from(coordinate) * last, cube_count)
+                })
             })
             .collect(),
     }

@@ -37,7 +37,7 @@ impl BabyTable {
         // A row fixes every digit but the lowest.
         let row_starts = (0..entry_count / side).map(|row| table.get_plaintext(row * side));
         let starts = base_multiples.multiply_base(row_starts);
-        let steps = base_multiples.multiply_base(0..side);
+        let steps = base_multiples.multiply_base(0..side.into());
         let row_lengths = vec![side as usize; starts.len()];
         visit_fingerprints(&starts, &steps, &row_lengths, |row, column, fingerprint| {
             let entry = row as u64 * side + column as u64;
@@ -54,7 +54,7 @@ impl BabyTable {
 
     /// Returns the plaintexts whose point may have `fingerprint`. A point may also match its negative,
     /// and about one call in 2^31 yields an unrelated point, so the caller confirms each.
-    pub(super) fn find_candidates(&self, fingerprint: u64) -> impl Iterator<Item = u64> {
+    pub(super) fn find_candidates(&self, fingerprint: u64) -> impl Iterator<Item = u128> {
         self.probe_buckets(fingerprint)
             .filter(move |bucket| bucket >> 32 == fingerprint >> 32)
             .map(|bucket| self.get_plaintext(u64::from(bucket as u32) - 1))
@@ -71,12 +71,8 @@ impl BabyTable {
     }
 
     /// Rewrites the digits of `entry` from base `side` to the packing base.
-    fn get_plaintext(&self, mut entry: u64) -> u64 {
-        let weigh_digit = |weight: u64| {
-            let digit = entry % self.side;
-            entry /= self.side;
-            digit * weight
-        };
-        self.layout.digit_weights().map(weigh_digit).sum()
+    fn get_plaintext(&self, entry: u64) -> u128 {
+        let quotients = std::iter::successors(Some(entry), |quotient| Some(quotient / self.side));
+        (self.layout).pack_digits(quotients.map(|quotient| quotient % self.side))
     }
 }

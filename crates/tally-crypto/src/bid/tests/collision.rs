@@ -84,6 +84,27 @@ fn parties_on_different_backends_divide_the_work() {
 }
 
 #[test]
+fn plaintexts_beyond_64_bits_are_solved_reported_and_checked() {
+    let layout = BidLayout::new(8, 4, 500_000).unwrap();
+    let counts = [3, 0, 40, 300, 10, 20, 0, 160];
+    count_turns(layout, &counts, 2, |_| ());
+
+    let elements = Backend::detect().import_points(&encode_histogram(layout, &counts));
+    let decoder = Decoder::new(layout);
+    let lane = decoder.decode_lane(&elements, 600).unwrap();
+    assert_eq!(lane.get_histogram(), Ok(counts.to_vec()));
+    let report = decoder.report_lanes(std::slice::from_ref(&lane));
+    assert!(matches!(report.0[0].1, ReportedElement::SolvedWide(_)));
+    assert_eq!(decoder.parse_report(&report, &[600]), Some(vec![lane]));
+    let narrow = ReportedPlaintext(vec![(0, ReportedElement::SolvedWide(u64::MAX.into()))]);
+    assert_eq!(decoder.parse_report(&narrow, &[600]), None);
+
+    let counts = [0, 0, 0, 499_000, 0, 1, 2, 997];
+    let (_, lane) = decode_partially(layout, Backend::detect(), &counts);
+    assert_eq!(lane.complete_histogram(&counts), Ok(counts.to_vec()));
+}
+
+#[test]
 fn silent_and_lying_parties_change_no_histogram() {
     let layout = BidLayout::new(8, 4, 40_000).unwrap();
     let counts = [90, 0, 70, 31, 0, 0, 200, 1];
@@ -107,7 +128,7 @@ fn a_plaintext_with_too_many_bids_is_no_histogram() {
     );
     for (plaintext, expected) in [
         (1, DecodeError::Unsolved),
-        (u64::MAX, DecodeError::NoSolution(60_000)),
+        (u64::MAX.into(), DecodeError::NoSolution(60_000)),
     ] {
         search.add_solutions(vec![Solution {
             element: 0,

@@ -7,8 +7,8 @@ use super::*;
 pub(super) fn encode_histogram(layout: BidLayout, histogram: &[u32]) -> Vec<RistrettoPoint> {
     let encode_element = |counts: &[u32]| {
         let terms = counts.iter().zip(layout.digit_weights());
-        let plaintext: u64 = terms
-            .map(|(&count, weight)| u64::from(count) * weight)
+        let plaintext: u128 = terms
+            .map(|(&count, weight)| u128::from(count) * u128::from(weight))
             .sum();
         RistrettoPoint::mul_base(&plaintext.into())
     };

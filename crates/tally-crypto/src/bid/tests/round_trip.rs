@@ -140,7 +140,8 @@ fn layouts_out_of_range_are_refused() {
     ] {
         assert_eq!(BidLayout::choose_steps_per_element(carrier_count), expected);
         assert!(BidLayout::new(256, expected, carrier_count).is_ok());
-        assert!(BidLayout::new(256, expected + 1, carrier_count).is_err());
+        let is_allowed = BidLayout::new(256, expected + 1, carrier_count).is_ok();
+        assert_eq!(is_allowed, expected == 3);
     }
 }
 

@@ -26,8 +26,8 @@ pub(super) struct Level {
 
 /// The steps of a walk, by fingerprint modulo [`JUMP_COUNT`].
 pub(super) struct Jumps {
-    /// Modulo 2^64.
-    pub(super) offsets: [u64; JUMP_COUNT],
+    /// Modulo 2^128.
+    pub(super) offsets: [u128; JUMP_COUNT],
     pub(super) points: PointBatch,
 }
 
@@ -64,13 +64,13 @@ impl Level {
     }
 
     /// The amount by which [`Self::sample_start`] is increased so that it is never negative.
-    pub(super) fn get_start_bias(&self) -> u64 {
+    pub(super) fn get_start_bias(&self) -> u128 {
         self.layout
             .pack_digits(std::iter::repeat(self.get_margin()))
     }
 
     /// Returns an offset in a small cube for a wild walk, and in the whole simplex for a tame one.
-    pub(super) fn sample_start(&self, is_wild: bool, rng: &mut (impl Rng + ?Sized)) -> u64 {
+    pub(super) fn sample_start(&self, is_wild: bool, rng: &mut (impl Rng + ?Sized)) -> u128 {
         let (lowest, width) = match is_wild {
             true => (self.get_margin() - self.spread, 2 * self.spread),
             false => (0, self.get_tame_size()),
@@ -109,7 +109,7 @@ impl Level {
                     }
                 }
                 for (offset, digit) in biased_offsets.iter_mut().zip(digits) {
-                    *offset += digit * weight;
+                    *offset += u128::from(digit) * u128::from(weight);
                 }
             }
             let bias = self.layout.pack_digits(std::iter::repeat(radius));
@@ -123,7 +123,7 @@ impl Level {
     }
 
     /// Returns `(offset − bias)·G` for each of `biased_offsets`.
-    pub(super) fn multiply_offsets(&self, biased_offsets: &[u64], bias: u64) -> PointBatch {
+    pub(super) fn multiply_offsets(&self, biased_offsets: &[u128], bias: u128) -> PointBatch {
         let mut points = self
             .base_multiples
             .multiply_base(biased_offsets.iter().copied());

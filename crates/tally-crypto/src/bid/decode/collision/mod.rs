@@ -21,11 +21,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::lane::count_solved_bids;
 use super::multiples::BaseMultiples;
 use super::{DecodeError, Decoder, LanePlaintext};
+use crate::bid::BidLayout;
 use level::Level;
 pub use walks::Walks;
 
-/// The trails that are stored from one peer. The worst round needs about 100,000 from each of 14.
+/// The trails that are stored from one peer. The worst round of a default layout needs about 100,000 from each of 14.
 const MAX_PEER_TRAIL_COUNT: usize = 1 << 18;
+/// The same for four steps an element and a larger roster, whose worst round needs about five times as many.
+const MAX_WIDE_PEER_TRAIL_COUNT: usize = 1 << 20;
 /// The own trails after which the store starts again. Only a corrupt total needs this many.
 const MAX_OWN_TRAIL_COUNT: usize = 1 << 22;
 /// A level is left once an element within it is expected to have had this many collisions.
@@ -34,7 +37,7 @@ const COLLISIONS_PER_LEVEL: u128 = 2;
 /// A trail without its fingerprint, in the linked list of those that have it.
 struct StoredTrail {
     element: Option<u32>,
-    offset: u64,
+    offset: u128,
     peer: Option<u8>,
     previous_index: Option<u32>,
 }
@@ -46,8 +49,8 @@ pub struct Trail {
     pub element: Option<u32>,
     /// The fingerprint of the distinguished point.
     pub fingerprint: u64,
-    /// Modulo 2^64.
-    pub offset: u64,
+    /// Modulo 2^128.
+    pub offset: u128,
 }
 
 /// The claim that an element is `plaintext·G`.
@@ -56,12 +59,13 @@ pub struct Solution {
     /// The index among the elements of all lanes.
     pub element: u32,
     /// The packed counts.
-    pub plaintext: u64,
+    pub plaintext: u128,
 }
 
 /// One party's state of the search. The slow work is in [`Walks::run_steps`], on any thread.
 pub struct CollisionSearch {
     element_count: usize,
+    max_peer_trail_count: usize,
     base_multiples: Arc<BaseMultiples>,
     lanes: Vec<LanePlaintext>,
     /// The hard elements that are unsolved, in ascending order.
@@ -93,8 +97,13 @@ impl CollisionSearch {
             .map(|size| Arc::new(Level::new(decoder, size)))
             .collect();
         levels.reverse();
+        let default_steps = BidLayout::choose_steps_per_element(decoder.layout.carrier_count());
         Self {
             element_count: decoder.layout.element_count(),
+            max_peer_trail_count: match decoder.layout.steps_per_element() > default_steps {
+                true => MAX_WIDE_PEER_TRAIL_COUNT,
+                false => MAX_PEER_TRAIL_COUNT,
+            },
             base_multiples: decoder.base_multiples.clone(),
             targets: targets.collect(),
             lanes,
@@ -187,7 +196,8 @@ impl CollisionSearch {
 
     /// Takes the trails of `peer`. Returns the known solutions of the elements that it still seeks.
     pub fn add_trails(&mut self, peer: u8, trails: &[Trail]) -> Vec<Solution> {
-        let free_count = MAX_PEER_TRAIL_COUNT - self.trail_counts.get(&Some(peer)).unwrap_or(&0);
+        let free_count =
+            self.max_peer_trail_count - self.trail_counts.get(&Some(peer)).unwrap_or(&0);
         self.store_trails(Some(peer), &trails[..trails.len().min(free_count)]);
         let find_solution = |trail: &Trail| {
             let element = trail.element?;
