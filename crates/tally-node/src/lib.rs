@@ -27,6 +27,7 @@ mod fixture_tests;
 mod host;
 mod http;
 mod inbox;
+mod job_queue;
 mod machine_status;
 mod memory;
 mod metrics;

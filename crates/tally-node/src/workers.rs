@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use crossbeam_channel::{Sender, bounded};
+use parking_lot::Mutex;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
 use rayon::{ThreadBuilder, ThreadPool, ThreadPoolBuilder};
@@ -15,6 +16,7 @@ use tally_replica::{BatchId, Envelope, Event, Job, Message};
 
 use crate::current_round::RoundBatches;
 use crate::inbox::Inbox;
+use crate::job_queue::JobQueue;
 use crate::memory::{receive_messages, release_pool_memory};
 use crate::metrics::Metrics;
 use crate::transport::Transport;
@@ -55,19 +57,44 @@ pub(crate) fn lower_priority(niceness: i32) -> Result<()> {
     Ok(())
 }
 
+type Task = Box<dyn FnOnce() + Send>;
+
+/// The threads that run the jobs of all logs.
+pub(crate) struct WorkerPool {
+    /// A job can divide its work among these.
+    threads: ThreadPool,
+    jobs: Arc<Mutex<JobQueue<Task>>>,
+}
+
+impl WorkerPool {
+    pub fn get_worker_count(&self) -> usize {
+        self.threads.current_num_threads()
+    }
+
+    fn queue_job(&self, name: &'static str, job: impl FnOnce() + Send + 'static) {
+        self.jobs.lock().push(name, Box::new(job));
+        let jobs = self.jobs.clone();
+        self.threads.spawn_fifo(move || {
+            let job = jobs.lock().pop();
+            job.expect("each task has pushed one job")();
+        });
+    }
+}
+
 /// Starts the threads that run the jobs of all logs. A panic stops the process through `inbox`.
-pub(crate) fn start_pool(worker_count: usize, inbox: &Arc<Inbox>) -> Result<Arc<ThreadPool>> {
+pub(crate) fn start_pool(worker_count: usize, inbox: &Arc<Inbox>) -> Result<Arc<WorkerPool>> {
     let spawn_worker = |thread: ThreadBuilder| {
         let run_worker = || lower_priority(WORKER_NICENESS).map(|()| thread.run());
         (spawn_thread("worker", inbox, run_worker).map(drop)).map_err(std::io::Error::other)
     };
     let failed_inbox = inbox.clone();
-    let pool = ThreadPoolBuilder::new()
+    let threads = ThreadPoolBuilder::new()
         .num_threads(worker_count)
         .panic_handler(move |_| failed_inbox.stop_node(Err(anyhow!("the worker thread panicked"))))
         .spawn_handler(spawn_worker)
         .build()?;
-    Ok(Arc::new(pool))
+    let jobs = Arc::default();
+    Ok(Arc::new(WorkerPool { threads, jobs }))
 }
 
 /// The round, and the fields of [`tally_replica::Action::SendStored`].
@@ -75,8 +102,7 @@ type StoredSend = (Arc<RoundBatches>, NodeId, BatchId, bool);
 
 /// One log's access to the worker pool, and its reader threads, which end when it is dropped.
 pub(crate) struct Workers {
-    /// A job can divide its work among these threads.
-    pool: Arc<ThreadPool>,
+    pool: Arc<WorkerPool>,
     inbox: Arc<Inbox>,
     metrics: Arc<Metrics>,
     reads: Sender<StoredSend>,
@@ -84,7 +110,7 @@ pub(crate) struct Workers {
 
 impl Workers {
     pub fn start(
-        pool: &Arc<ThreadPool>,
+        pool: &Arc<WorkerPool>,
         inbox: &Arc<Inbox>,
         transport: &Transport,
         metrics: &Metrics,
@@ -120,17 +146,17 @@ impl Workers {
     }
 
     pub fn get_worker_count(&self) -> usize {
-        self.pool.current_num_threads()
+        self.pool.get_worker_count()
     }
 
     pub fn queue_job(&self, batches: &Arc<RoundBatches>, job: Job) {
         let (batches, inbox, metrics) = (batches.clone(), self.inbox.clone(), self.metrics.clone());
-        (self.pool).spawn_fifo(move || run_job(&batches, job, &inbox, &metrics));
+        (self.pool).queue_job(job.name(), move || run_job(&batches, job, &inbox, &metrics));
     }
 
     /// Lets this thread and each worker return their free pages, if the node has become idle.
     pub fn release_memory(&self) {
-        release_pool_memory(&self.pool);
+        release_pool_memory(&self.pool.threads);
     }
 
     /// Sends a stored batch, unless the queue is full. The peer asks again.

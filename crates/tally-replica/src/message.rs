@@ -13,7 +13,8 @@ use tally_protocol::{
 };
 
 use crate::{
-    Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport, SummaryStatement,
+    ArrivalMessage, Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport,
+    SummaryStatement,
 };
 
 /// A close of bidding or of claims.
@@ -254,8 +255,8 @@ pub enum Message {
     GetResult,
     /// The round's certified result.
     Result(Arc<PublishedResult>),
-    /// See [`ArrivalMessage`](crate::ArrivalMessage).
-    Arrival(crate::ArrivalMessage),
+    /// See [`ArrivalMessage`].
+    Arrival(ArrivalMessage),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -300,6 +301,15 @@ impl Envelope {
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,
         }
+    }
+
+    /// Whether the message may wait a few tens of milliseconds for the packet of a later one. Near the
+    /// deadline these would otherwise be a third of all packets.
+    pub fn is_deferrable(&self) -> bool {
+        matches!(
+            self.message,
+            Message::Arrival(ArrivalMessage::Announce(_) | ArrivalMessage::Signature(..))
+        )
     }
 
     /// Returns the encoding, as two parts to be concatenated.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use rayon::ThreadPool;
 use tally_protocol::{Certificate, Checkpoint, Committee, NodeId, RoundId, ShardIndex};
 use tally_replica::{
     Action, Config, Directory, Driver, Envelope, Event, Message, Now, StoredState, Write,
@@ -30,8 +29,8 @@ use crate::prefault::{PrefaultSchedule, touch_blocks};
 use crate::responder::Responders;
 use crate::storage::{Storage, Store, Writer, run_writer};
 use crate::succession::SuccessionProgress;
-use crate::transport::{PeerListener, PeerThread, Transport};
-use crate::workers::{WORKER_NICENESS, Workers, lower_priority, spawn_thread};
+use crate::transport::{FlushSchedule, PeerListener, PeerThread, Transport};
+use crate::workers::{WORKER_NICENESS, WorkerPool, Workers, lower_priority, spawn_thread};
 
 /// The longest sleep. It bounds how late the replica notices a step of the wall clock.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
@@ -43,7 +42,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct Resources {
     pub firm: Arc<Firm>,
     pub listener: Arc<PeerListener>,
-    pub pool: Arc<ThreadPool>,
+    pub pool: Arc<WorkerPool>,
     pub metrics: Metrics,
     /// Takes the content of each [`Message::Placements`] of the control log.
     pub gossip: mpsc::Sender<(NodeId, Vec<u8>)>,
@@ -112,7 +111,7 @@ impl Host {
             transport.send(peers, &Envelope { round, message });
         };
         let (node, pool) = (resources.firm.node, &resources.pool);
-        let (worker_count, send_message) = (pool.current_num_threads(), Arc::new(send_message));
+        let (worker_count, send_message) = (pool.get_worker_count(), Arc::new(send_message));
         Ok(Self {
             firm: resources.firm.clone(),
             log: log.clone(),
@@ -215,6 +214,7 @@ impl Host {
         let mut next_status = Duration::ZERO;
         let mut inputs = Vec::new();
         let mut prefault = PrefaultSchedule::default();
+        let mut flushes = FlushSchedule::default();
         let mut succession = SuccessionProgress::default();
         let (mut timeout, mut was_stalled, mut was_overdue) = (Duration::ZERO, false, false);
         loop {
@@ -252,16 +252,12 @@ impl Host {
             if (actions.iter()).any(|action| matches!(action, Action::Write(Write::Commit(_)))) {
                 self.log.storage.confirm_committee()?;
             }
-            let has_messages = actions
-                .iter()
-                .any(|action| matches!(action, Action::Send(..)));
+            let flushed_peers = flushes.take_due_peers(start.monotonic, &actions);
             let checkpoint = actions
                 .into_iter()
                 .find_map(|action| self.dispatch_action(&mut current, action));
             current.responders.acknowledge_requests();
-            if has_messages {
-                self.log.transport.flush(config.committee.nodes());
-            }
+            self.log.transport.flush(flushed_peers);
             self.publish_report(&current.replica);
             if let Some(shard) = current.replica.shard_index()
                 && start.monotonic >= next_status
@@ -281,6 +277,7 @@ impl Host {
             timeout = current
                 .replica
                 .next_wakeup()
+                .min(flushes.get_deadline())
                 .saturating_sub(end)
                 .min(MAX_SLEEP);
         }

@@ -4,6 +4,7 @@
 //! retransmitted here: the replica repairs losses.
 
 mod duplicates;
+mod flush;
 mod frames;
 mod link;
 mod listener;
@@ -24,6 +25,7 @@ use tally_replica::Envelope;
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 use tokio::time::Instant;
 
+pub(crate) use self::flush::FlushSchedule;
 use self::link::Link;
 pub(crate) use self::listener::{Inbound, PeerListener};
 use self::queue::{Frame, SendQueue};
@@ -178,18 +180,20 @@ impl Transport {
     /// Queues `envelope` and starts to write it.
     pub fn send(&self, peers: NodeSet, envelope: &Envelope) {
         self.queue_message(peers, envelope);
-        self.flush(peers);
+        self.flush([peers; 2]);
     }
 
-    /// Starts to write what is queued for `peers`.
-    pub fn flush(&self, peers: NodeSet) {
-        for channel in [Channel::Control, Channel::Bulk] {
+    /// Starts to write what is queued for the `peers` of each channel.
+    pub fn flush(&self, peers: [NodeSet; 2]) {
+        for (channel, peers) in Channel::ALL.into_iter().zip(peers) {
             peers
                 .iter()
                 .filter_map(|peer| self.get_link(peer, channel))
                 .for_each(|link| link.queue.flush());
         }
-        self.thread.unpark();
+        if peers != [NodeSet::default(); 2] {
+            self.thread.unpark();
+        }
     }
 
     /// Encodes `envelope` once, and queues it for each of `peers` whose queue is not full.

@@ -57,18 +57,22 @@ impl Exporter {
                 (
                     index,
                     receipts.get_root(index).clone(),
+                    receipts.get_cached_certificate(index),
                     outcomes.copy_range(receipts.get_range(index)),
                 )
             };
             let blocks: Vec<_> = indices.take(count).map(copy_block).collect();
             context.run_job("export_outcomes", move |source, _| {
-                let certified = blocks.into_iter().map_while(|(index, root, outcomes)| {
-                    let certificate = read_certificate(source, index, &root)?;
-                    Some(CertifiedOutcomes {
-                        certificate,
-                        outcomes,
-                    })
-                });
+                let certified = blocks
+                    .into_iter()
+                    .map_while(|(index, root, cached, outcomes)| {
+                        let certificate =
+                            cached.or_else(|| read_certificate(source, index, &root))?;
+                        Some(CertifiedOutcomes {
+                            certificate,
+                            outcomes,
+                        })
+                    });
                 ExecutionOutput::Exported(peer, requested.start, certified.collect())
             });
         }

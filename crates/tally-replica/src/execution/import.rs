@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use tally_protocol::NodeId;
+use tally_protocol::{NodeId, NodeSet};
 
 use super::ExecutionOutput;
 use crate::certified_outcomes::OutcomeTree;
@@ -18,7 +18,7 @@ use crate::resolver::Resolver;
 use crate::timer::Timer;
 use crate::{CertifiedOutcomes, Message};
 
-/// How long a block waits for its own verification before it is imported.
+/// How long a block waits for its own verification before it is imported, unless a quorum has signed it.
 pub(super) const DELAY: Duration = Duration::from_millis(300);
 /// The pause between two requests for the few blocks that a quorum may still be verifying.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -76,31 +76,36 @@ impl Importer {
             )
     }
 
-    /// Sends the requests that are due. The first of `blocks` has index `start`.
+    /// Sends the requests that are due. The first of `blocks` has index `start`, and `signers` have
+    /// executed it. Once they are a quorum, only this node delays its clients' receipts (`journal/receipt-tail.md`).
     pub(super) fn send_requests(
         &mut self,
         context: &mut Context,
         peers: &Peers,
         start: u32,
         blocks: &WaitingBlocks,
+        signers: NodeSet,
     ) {
         self.checked.extract_if(..start, |_, _| true).for_each(drop);
         let now = context.now.monotonic;
         let next_deadline = self.resolver.expire_requests(now, TIMEOUT_BACKOFF);
         context.poll_deadline(Timer::OutcomeRequestTimeout, next_deadline);
         (self.resolver).cancel_requests(context.peers().difference(peers.live()));
-        let (max_request_count, start_time) = match blocks.front() {
+        let voters = peers.get_voters();
+        let signers = signers.intersection(voters);
+        let (max_request_count, start_time, candidates) = match blocks.front() {
             None => return,
             Some(_) if blocks.len() >= FAR_BEHIND_BLOCK_COUNT => {
-                (MAX_REQUEST_COUNT, Duration::ZERO)
+                (MAX_REQUEST_COUNT, Duration::ZERO, voters)
             }
-            Some((_, arrival)) => (1, self.next_request.max(*arrival + DELAY)),
+            Some(_) if signers.len() >= context.committee().threshold() => {
+                (1, self.next_request, signers)
+            }
+            Some((_, arrival)) => (1, self.next_request.max(*arrival + DELAY), voters),
         };
         while self.resolver.iterate_requests().len() < max_request_count
             && context.poll_deadline(Timer::OutcomeRequest, start_time)
-            && let [peer, ..] = self
-                .resolver
-                .rank_peers(context.node, now, peers.get_voters())[..]
+            && let [peer, ..] = self.resolver.rank_peers(context.node, now, candidates)[..]
             && context.poll_deadline(Timer::OutcomeRequest, self.resolver.get_backoff_end(peer))
             && let Some(indices) = self.find_unrequested(start, blocks)
         {
@@ -205,7 +210,8 @@ mod tests {
 
     use super::*;
     use crate::BatchId;
-    use crate::harness::create_digest;
+    use crate::harness::{Harness, create_digest};
+    use crate::{Action, Envelope};
 
     fn create_blocks(block_count: u64, batch_count: usize) -> WaitingBlocks {
         let id = BatchId {
@@ -239,6 +245,37 @@ mod tests {
                 .start_request(peer, request, Duration::MAX);
         }
         ranges
+    }
+
+    #[test]
+    fn block_is_requested_without_delay_from_a_signer_once_a_quorum_has_signed() {
+        let (mut node, _) = Harness::start_voting();
+        (2..=21).for_each(|peer| node.receive(peer, Message::Missing(Vec::new())));
+        let (context, peers) = (&mut node.replica.context, &node.replica.log.peers);
+        let (mut importer, mut blocks) = (Importer::default(), create_blocks(1, 1));
+        blocks[0].1 = context.now.monotonic;
+        let mut find_recipients = |signers: NodeSet| {
+            importer.send_requests(context, peers, 0, &blocks, signers);
+            let get_recipients = |action| match action {
+                Action::Send(to, Envelope { message, .. }) => {
+                    matches!(message, Message::GetOutcomes(_)).then_some(to)
+                }
+                _ => None,
+            };
+            context.take_actions().into_iter().find_map(get_recipients)
+        };
+        let voters = Vec::from_iter(peers.get_voters().iter());
+        let select_last = |count| {
+            voters
+                .iter()
+                .rev()
+                .take(count)
+                .copied()
+                .collect::<NodeSet>()
+        };
+        assert_eq!(find_recipients(select_last(13)), None);
+        let recipients = find_recipients(select_last(14)).expect("a request is sent");
+        assert_eq!(recipients.intersection(select_last(14)).len(), 1);
     }
 
     #[test]

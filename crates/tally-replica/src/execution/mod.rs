@@ -446,8 +446,16 @@ impl Execution {
                 (context.worker_count()).saturating_sub(self.scheduler.running_job_count());
             (self.fold_prefetcher).start_jobs(context, &bids.folded_bids, idle_count);
         }
-        self.importer
-            .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
+        let start = self.receipts.block_count();
+        let signers =
+            (self.blocks.front()).map(|(block, _)| self.receipts.get_signers(block.height));
+        (self.importer).send_requests(
+            context,
+            peers,
+            start,
+            &self.blocks,
+            signers.unwrap_or_default(),
+        );
         self.exporter
             .start_jobs(context, &self.receipts, &self.outcomes.list);
         if self.is_complete(ItemKind::Claim) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Certificate, NodeId, OutcomeRoot, Receipt, Signature, Statement};
+use tally_protocol::{Certificate, NodeId, NodeSet, OutcomeRoot, Receipt, Signature, Statement};
 
 use super::ExecutionOutput;
 use super::outcome_list::OutcomeList;
@@ -119,6 +119,19 @@ impl Receipts {
                 signed.signature,
             );
         }
+    }
+
+    /// Returns the nodes whose unchecked signatures on the uncertified block at `height` have arrived.
+    pub(super) fn get_signers(&self, height: u64) -> NodeSet {
+        let signatures = self.signatures.get(&height).into_iter().flatten();
+        signatures.map(|(node, _)| *node).collect()
+    }
+
+    /// Returns the certificate of block `index` if it is in memory. A new one may not be on disk yet.
+    pub(super) fn get_cached_certificate(&self, index: u32) -> Option<Certificate<OutcomeRoot>> {
+        self.certificates
+            .get(&index)
+            .map(|certificate| (**certificate).clone())
     }
 
     fn find_signature(&self, node: NodeId, height: u64) -> Option<Signature> {
