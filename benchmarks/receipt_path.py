@@ -3,7 +3,7 @@
 
     receipt_path.py NODE_LOG...
 
-The nodes must have run with TALLY_LOG=error,tally=info,tally_path=debug, and one shard in each process.
+The nodes must have run one shard a process, with TALLY_LOG=error,tally=info,tally_path=debug.
 Times are in milliseconds, and every figure is weighted by bids.
 """
 
@@ -35,7 +35,8 @@ class BidPath:
 def read_paths(log_path: Path) -> Iterator[BidPath]:
     """Yields one path for each bid that the node admitted and got a certificate for."""
     events: dict[tuple[str, str], tuple[float, dict[str, str]]] = {}
-    for timestamp, name, text in EVENT_PATTERN.findall(log_path.read_text()):
+    bidding_log = log_path.read_text().partition("the set is closed")[0]
+    for timestamp, name, text in EVENT_PATTERN.findall(bidding_log):
         fields = dict(field.split("=") for field in text.split())
         keys = fields.get("batches", fields.get("submission", fields.get("batch")))
         for key in (keys or fields["height"]).split(","):
@@ -89,6 +90,7 @@ def main() -> None:
     print("|" + "---|" * len(headers))
     print_row("All", paths)
     print_row("The slowest 2%", paths[len(paths) * 98 // 100 :])
+    print_row("Imported", [path for path in paths if path.was_imported])
     print_row("Pushed", [path for path in paths if not path.was_offered])
     print_row("Offered", [path for path in paths if path.was_offered])
     for name, node_paths in paths_by_log.items():
