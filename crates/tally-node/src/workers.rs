@@ -64,6 +64,9 @@ pub(crate) struct WorkerPool {
     /// A job can divide its work among these.
     threads: ThreadPool,
     jobs: Arc<Mutex<JobQueue<Task>>>,
+    /// To one further thread, which takes an urgent job if it is idle. On a slow machine every other
+    /// worker is in a verification job, for up to 100 ms (`journal/receipt-tail.md`).
+    urgent_jobs: Sender<Task>,
 }
 
 impl WorkerPool {
@@ -71,8 +74,14 @@ impl WorkerPool {
         self.threads.current_num_threads()
     }
 
-    fn queue_job(&self, name: &'static str, job: impl FnOnce() + Send + 'static) {
-        self.jobs.lock().push(name, Box::new(job));
+    fn queue_job(&self, name: &'static str, is_urgent: bool, mut job: Task) {
+        if is_urgent {
+            match self.urgent_jobs.try_send(job) {
+                Ok(()) => return,
+                Err(error) => job = error.into_inner(),
+            }
+        }
+        self.jobs.lock().push(name, job);
         let jobs = self.jobs.clone();
         self.threads.spawn_fifo(move || {
             let job = jobs.lock().pop();
@@ -93,8 +102,18 @@ pub(crate) fn start_pool(worker_count: usize, inbox: &Arc<Inbox>) -> Result<Arc<
         .panic_handler(move |_| failed_inbox.stop_node(Err(anyhow!("the worker thread panicked"))))
         .spawn_handler(spawn_worker)
         .build()?;
+    let (urgent_jobs, receiver) = bounded::<Task>(0);
+    spawn_thread("worker", inbox, move || {
+        lower_priority(WORKER_NICENESS)?;
+        receive_messages(&receiver).for_each(|job| job());
+        Ok(())
+    })?;
     let jobs = Arc::default();
-    Ok(Arc::new(WorkerPool { threads, jobs }))
+    Ok(Arc::new(WorkerPool {
+        threads,
+        jobs,
+        urgent_jobs,
+    }))
 }
 
 /// The round, and the fields of [`tally_replica::Action::SendStored`].
@@ -151,7 +170,9 @@ impl Workers {
 
     pub fn queue_job(&self, batches: &Arc<RoundBatches>, job: Job) {
         let (batches, inbox, metrics) = (batches.clone(), self.inbox.clone(), self.metrics.clone());
-        (self.pool).queue_job(job.name(), move || run_job(&batches, job, &inbox, &metrics));
+        let (name, is_urgent) = (job.name(), job.is_urgent());
+        let task = move || run_job(&batches, job, &inbox, &metrics);
+        self.pool.queue_job(name, is_urgent, Box::new(task));
     }
 
     /// Lets this thread and each worker return their free pages, if the node has become idle.
@@ -176,4 +197,26 @@ fn run_job(batches: &RoundBatches, job: Job, inbox: &Inbox, metrics: &Metrics) {
     };
     metrics.record_job(name, start.elapsed());
     inbox.push_local(batches.round, Event::JobDone(output));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn urgent_job_runs_while_every_worker_is_blocked() {
+        let pool = start_pool(1, &Arc::default()).unwrap();
+        let ((unblock, blocker), (finish, finished)) = (bounded::<()>(0), bounded(1));
+        pool.queue_job("verify", false, Box::new(move || _ = blocker.recv()));
+        // A job that comes before the further thread waits goes to the queue.
+        let has_run = (0..6_000).any(|_| {
+            let finish = finish.clone();
+            pool.queue_job("screen", true, Box::new(move || _ = finish.try_send(())));
+            finished.recv_timeout(Duration::from_millis(10)).is_ok()
+        });
+        assert!(has_run);
+        drop(unblock);
+    }
 }

@@ -186,6 +186,15 @@ impl Context {
         self.push_action(Action::Run(Job::new(name, work)));
     }
 
+    /// Like [`Self::run_job`], for work that [is urgent](Job::is_urgent).
+    pub fn run_urgent_job<T: IntoJobOutput>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> T + Send + 'static,
+    ) {
+        self.push_action(Action::Run(Job::new(name, work).with_urgency()));
+    }
+
     /// Like [`Self::run_job`], for work on key material.
     pub fn run_secret_job<T: IntoJobOutput>(
         &mut self,

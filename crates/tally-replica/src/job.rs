@@ -14,6 +14,7 @@ pub struct Job {
     name: &'static str,
     work: Work,
     has_secrets: bool,
+    is_urgent: bool,
 }
 
 impl Job {
@@ -26,6 +27,7 @@ impl Job {
             name,
             work,
             has_secrets: false,
+            is_urgent: false,
         }
     }
 
@@ -43,7 +45,19 @@ impl Job {
         self.has_secrets
     }
 
-    /// The kind of work, for metrics.
+    pub(crate) fn with_urgency(self) -> Self {
+        Self {
+            is_urgent: true,
+            ..self
+        }
+    }
+
+    /// Whether the job is short and a receipt waits for it, so that it should not wait for a running one.
+    pub fn is_urgent(&self) -> bool {
+        self.is_urgent
+    }
+
+    /// The kind of work, for metrics and for the order of the queue.
     pub fn name(&self) -> &'static str {
         self.name
     }

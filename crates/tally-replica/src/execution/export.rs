@@ -62,7 +62,7 @@ impl Exporter {
                 )
             };
             let blocks: Vec<_> = indices.take(count).map(copy_block).collect();
-            context.run_job("export_outcomes", move |source, _| {
+            context.run_urgent_job("export_outcomes", move |source, _| {
                 let certified = blocks
                     .into_iter()
                     .map_while(|(index, root, cached, outcomes)| {

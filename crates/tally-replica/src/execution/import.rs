@@ -164,7 +164,7 @@ impl Importer {
         }
         let (committee, round) = (context.committee().clone(), context.round);
         let heights = request.heights.clone();
-        context.run_job("check_outcomes", move |_, _| {
+        context.run_urgent_job("check_outcomes", move |_, _| {
             // This node's log says which height is next, so a peer cannot leave a block out.
             let valid = blocks
                 .into_iter()

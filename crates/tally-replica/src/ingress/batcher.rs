@@ -341,7 +341,7 @@ impl Batcher {
         };
         self.jobs.insert(job_number, job);
         context.schedule(Timer::ScreeningTimeout, SCREENING_TIMEOUT);
-        context.run_job("screen_bids", move |_, rng| {
+        context.run_urgent_job("screen_bids", move |_, rng| {
             screen_group(&round, job_number, &group, &statuses, rng)
         });
     }
