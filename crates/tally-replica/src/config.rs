@@ -222,7 +222,7 @@ impl Limits {
     }
 }
 
-/// How a node decodes totals. Only simulations, whose lanes have few bids, change it.
+/// How a node decrypts and decodes totals. Only tests, whose rounds are small, change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SearchLimits {
     /// See [`Decoder::with_candidate_limit`].
@@ -231,6 +231,8 @@ pub struct SearchLimits {
     pub walk_count: usize,
     /// The fewest chunks that the nodes divide among themselves.
     pub min_divided_chunk_count: usize,
+    /// The least time for which a node keeps the share sets of such chunks from the other nodes.
+    pub min_replication_delay: Duration,
 }
 
 impl Default for SearchLimits {
@@ -239,6 +241,7 @@ impl Default for SearchLimits {
             max_local_candidates: Decoder::DEFAULT_CANDIDATE_LIMIT,
             walk_count: Walks::DEFAULT_COUNT,
             min_divided_chunk_count: 2,
+            min_replication_delay: Duration::ZERO,
         }
     }
 }

@@ -164,6 +164,7 @@ impl Simulation<'_> {
                 SearchLimits {
                     max_local_candidates: 0,
                     min_divided_chunk_count: 1,
+                    min_replication_delay: Duration::ZERO,
                     // One walk per job makes the search for a few elements last long enough for faults to
                     // hit it. The time grows with the number of elements, and so of lanes.
                     walk_count: match self

@@ -212,6 +212,35 @@ async fn round_survives_restarts_and_is_served_until_retention_deletes_it() {
 }
 
 #[tokio::test]
+async fn archive_with_a_check_is_replaced_once_the_share_sets_arrive() {
+    let mut nodes = TestCommittee::new();
+    for index in 0..4 {
+        let limits = &mut nodes.configs[index].limits.search;
+        (limits.min_divided_chunk_count, limits.min_replication_delay) = (1, 100 * TIMEOUT);
+        nodes.start_node(index);
+    }
+    for index in 0..4 {
+        nodes.wait_until_ready(index).await;
+    }
+    let client = Client::new(nodes.committee.clone()).unwrap();
+    open_round_with_bids(&client, BIDDING_PERIOD, 3_600_000).await;
+    wait_until(async || download_archive(&nodes, 0).await.is_some()).await;
+    let checked = download_archive(&nodes, 0).await.unwrap();
+
+    // A restarted node replicates its sets.
+    for index in 1..4 {
+        nodes.stop_node(index).unwrap();
+        nodes.configs[index].limits.search.min_replication_delay = Duration::ZERO;
+        nodes.start_node(index);
+    }
+    let is_replaced = |archive: Option<Vec<u8>>| archive.is_some_and(|bytes| bytes != checked);
+    wait_until(async || is_replaced(download_archive(&nodes, 0).await)).await;
+    for archive in [checked, download_archive(&nodes, 0).await.unwrap()] {
+        audit_archive(&nodes.committee, &archive[..], 1).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
     let (nodes, client) = start_committee().await;
     let round = open_round_with_bids(&client, BIDDING_PERIOD, 3_600_000).await;

@@ -377,6 +377,7 @@ impl Decryption {
             }
             (None, None) => return false,
         };
+        let deadline = deadline + context.limits().search.min_replication_delay;
         let is_due = context.poll_deadline(Timer::ShareReplication, deadline);
         let has_passed = self.seed.is_some() || self.certificate_time.is_some();
         if is_due && !has_passed && !self.exchange.is_replicating() {

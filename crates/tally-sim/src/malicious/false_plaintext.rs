@@ -1,7 +1,8 @@
 //! Combiners that lie about the plaintext of a chunk.
 
+use curve25519_dalek::RistrettoPoint;
 use tally_crypto::bid::{ReportedElement, ReportedPlaintext};
-use tally_protocol::encoding::encode;
+use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{NodeSet, RecordBody};
 use tally_replica::Message;
 
@@ -46,6 +47,33 @@ impl Behaviour for MalformedPlaintext {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
         (self.0).send_message(context, recipients, message, |_, body| {
             let (chunk, plaintext) = (get_reported_chunk(body)?, vec![0xff; 5]);
+            Some(RecordBody::Plaintext { chunk, plaintext })
+        });
+    }
+}
+
+#[derive(Default)]
+pub(super) struct InflatedPlaintext(RecordReplacer);
+
+impl Behaviour for InflatedPlaintext {
+    fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
+        (self.0).send_message(context, recipients, message, |_, body| {
+            let RecordBody::Plaintext { chunk, plaintext } = body else {
+                return None;
+            };
+            let ReportedPlaintext(entries) = decode(plaintext).ok()?;
+            let identity = ReportedElement::Hard([0; 32]);
+            let mut inflated =
+                Vec::from_iter((0..=entries.last()?.0).map(|index| (index, identity)));
+            for (index, element) in entries {
+                inflated[usize::from(index)].1 = match element {
+                    ReportedElement::Solved(value) => {
+                        ReportedElement::Hard(RistrettoPoint::mul_base(&value.into()).compress().0)
+                    }
+                    hard => hard,
+                };
+            }
+            let (chunk, plaintext) = (*chunk, encode(&ReportedPlaintext(inflated)));
             Some(RecordBody::Plaintext { chunk, plaintext })
         });
     }

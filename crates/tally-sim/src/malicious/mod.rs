@@ -190,6 +190,8 @@ define_behaviours! {
         slow_combiner::SlowCombiner,
         /// Helps to certify the result, and withholds its share sets from the archives.
         withheld_share_sets::WithheldShareSets,
+        /// Reports the right plaintext, but calls its easy and empty elements hard.
+        false_plaintext::InflatedPlaintext,
     ]
     /// The behaviours of a firm whose shards are compromised. Its coordinator is honest, and is checked as such.
     SHARD_MACHINES = [

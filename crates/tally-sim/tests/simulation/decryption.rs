@@ -78,6 +78,15 @@ fn faulty_combiners_delay_the_result_by_at_most_three_seconds() {
     assert_delay_is_bounded(&create_scenario(4, 9, 6), 2, MaliciousBehaviour::COMBINERS);
 }
 
+/// Without a local search, any element may be hard. So the report passes the check, and exposes nobody.
+#[test]
+fn plausible_report_of_easy_elements_as_hard_delays_the_result_by_at_most_three_seconds() {
+    let mut scenario = create_scenario(4, 9, 6);
+    (scenario.has_shared_search, scenario.rounds[0].lane_count) = (true, 64);
+    scenario.rounds[0].step_count = 16;
+    assert_delay_is_bounded(&scenario, 2, &[MaliciousBehaviour::InflatedPlaintext]);
+}
+
 #[test]
 fn silent_combiners_or_invalid_shares_delay_the_result_by_at_most_three_seconds() {
     let behaviours = [
@@ -168,7 +177,9 @@ fn faulty_combiners_break_no_promise_under_random_faults() {
         .filter(|scenario| !scenario.malicious.is_empty());
     let behaviours = MaliciousBehaviour::COMBINERS.iter().cycle();
     run_cases(
-        scenarios.zip(behaviours).take(24),
+        scenarios
+            .zip(behaviours)
+            .take(4 * MaliciousBehaviour::COMBINERS.len()),
         |(mut scenario, behaviour)| {
             scenario.has_shared_search = true;
             (scenario.malicious.iter_mut()).for_each(|node| node.1 = *behaviour);
