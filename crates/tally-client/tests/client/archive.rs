@@ -182,7 +182,7 @@ async fn tried_node_continues_beside_a_source_that_was_fast_only_at_first() {
     let served_starts = starts.clone();
     let client = start_nodes(move |is_first, start| {
         if is_first {
-            let burst = send_bytes(0, 0, 20 * SIZE, 0).into_body();
+            let burst = Body::from(vec![0; 20 * SIZE]);
             let rest = send_bytes(0, 0, 20 * SIZE, 3_000).into_body();
             let chunks = burst.into_data_stream().chain(rest.into_data_stream());
             return Body::from_stream(chunks).into_response();

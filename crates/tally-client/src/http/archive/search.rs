@@ -21,6 +21,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const BUSY_TIMEOUT: Duration = Duration::from_secs(300);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A node reads the rest of the archive before it resumes a download, to learn its length. The copy's size
+/// at this rate, in bytes per second, is the allowance for that.
+const MIN_MEASURING_RATE: u64 = 100_000_000;
+
 /// The nodes to ask, and why the others did not serve the archive.
 pub(super) struct Search<'a> {
     pub client: &'a Client,
@@ -36,17 +40,20 @@ impl Search<'_> {
         copy: &PartialCopy<T>,
     ) -> Result<(NodeId, HttpResponse), ClientError> {
         let (client, document) = (self.client, &self.document);
+        let resume_timeout =
+            IDLE_TIMEOUT + Duration::from_secs(copy.progress.size / MIN_MEASURING_RATE);
         let open = |node, delay| async move {
             sleep(delay).await;
-            let mut builder = hyper::Request::builder();
+            let (mut builder, mut header_timeout) = (hyper::Request::builder(), IDLE_TIMEOUT);
             if let Some(entity_tag) = copy.get_entity_tag(node) {
                 builder = builder
                     .header(RANGE, format!("bytes={}-", copy.progress.size))
                     .header(IF_RANGE, entity_tag);
+                header_timeout = resume_timeout;
             }
             let path = document.get_path(node);
             let result = client
-                .send_request(node, builder, (&path, None), IDLE_TIMEOUT)
+                .send_request(node, builder, (&path, None), header_timeout)
                 .await;
             (node, check_response(result).await)
         };
@@ -64,7 +71,7 @@ impl Search<'_> {
                     .any(|node| copy.get_entity_tag(node).is_some());
             match timeout(
                 if is_resuming {
-                    IDLE_TIMEOUT
+                    resume_timeout
                 } else {
                     HEDGE_DELAY
                 },
