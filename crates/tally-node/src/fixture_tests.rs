@@ -1,50 +1,34 @@
 //! Opens what earlier versions stored in `fixtures/`.
 //!
-//! A node treats a record that it cannot read as lost, and starts without it. So these tests count
-//! what is loaded, and give the node no peer from which it could recover.
+//! A node treats a record that it cannot read as lost, and starts without it. So these tests give
+//! the node no peer from which it could recover.
 
+use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 use tally_audit::{ArchiveState, audit_archive};
 use tally_client::Document;
-use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
     Committee, ExchangeSigned, Format, LaneOpenings, LaneStatus, NodeId, PublishedStanding,
     RoundId, SigningKey,
 };
-use tally_replica::{Action, Backend, BatchSource, Config, Envelope, Event, Message, Replica};
 use tally_testnet::local::{ReservedPort, reserve_ports};
 use tempfile::TempDir;
 
 use crate::clock::get_now;
-use crate::storage::Storage;
-use crate::workers::SYSTEM_RNG;
 use crate::{Node, NodeConfig, NodeSetup, get_crypto_provider};
 
-/// Only a failing test waits this long.
-const TIMEOUT: Duration = Duration::from_secs(60);
 const BID_COUNT: usize = 6;
-
-/// The content of `expected.toml`.
-#[derive(serde::Deserialize)]
-struct Expected {
-    height: u64,
-    batch_count: usize,
-    commit_count: usize,
-    vote_record_count: usize,
-}
 
 /// A copy of one version's directory.
 struct Fixture {
     directory: TempDir,
     config: NodeConfig,
-    expected: Expected,
     _ports: Vec<ReservedPort>,
 }
 
@@ -69,13 +53,21 @@ impl Fixture {
         {
             fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
         }
-        let expected = toml::from_slice(&fs::read(get_path("expected.toml")).unwrap()).unwrap();
         Self {
             directory,
             config,
-            expected,
             _ports: ports,
         }
+    }
+
+    fn has_earlier_format(&self) -> bool {
+        let report =
+            audit_first_round(&self.config.load_committee().unwrap(), &self.read_archive());
+        report.round.unwrap().manifest().format < Format::CURRENT
+    }
+
+    fn list_open_round_directories(&self) -> [PathBuf; 2] {
+        [&self.config.key_directory, &self.config.data_directory].map(|path| path.join("round-2"))
     }
 
     fn read_archive(&self) -> Vec<u8> {
@@ -145,85 +137,47 @@ fn public_archive_has_the_result_of_the_full_one() {
     assert!(checked_count > 0);
 }
 
-#[test]
-fn every_stored_record_loads() {
-    let mut stored_round_count = 0;
-    for fixture in copy_fixtures() {
-        let NodeSetup {
-            config,
-            committee,
-            key: identity,
-            ..
-        } = NodeSetup::load(fixture.config.clone()).unwrap();
-        let (keys, data) = (&config.key_directory, &config.data_directory);
-        let storage = Storage::open(keys, data, &committee, &identity).unwrap();
-        let round = storage.open_round().unwrap();
-        let (mut state, expected) = (round.state, &fixture.expected);
-
-        let report = audit_first_round(&committee, &fixture.read_archive());
-        assert_eq!(state.checkpoints.len(), 1);
-        state.checkpoints[0].verify(&committee).unwrap();
-        assert_eq!(
-            state.checkpoints[0].statement,
-            report.checkpoint.unwrap().statement
-        );
-        assert_eq!(
-            [state.batches.len(), state.commits.len(), state.votes.len()],
-            [
-                expected.batch_count,
-                expected.commit_count,
-                expected.vote_record_count
-            ]
-        );
-        for id in &state.batches {
-            assert!(round.batches.read_batch(id).is_some(), "{id:?}");
-        }
-        assert!(state.secrets.is_some());
-
-        // A replica drops the votes of committed heights. Without its last commit, it reports them.
-        state.commits.pop();
-        let config = Config {
-            committee: committee.clone(),
-            has_machines: false,
-            identity,
-            policy: config.policy,
-            limits: config.limits,
-            worker_count: 1,
-            backend: Backend::PORTABLE,
-        };
-        let mut replica = Replica::new(config, state, Box::new(SYSTEM_RNG), get_now());
-        // The stored round names the dealers, so the status need not wait for the log's replay.
-        if replica.get_round().is_some() {
-            assert!(replica.get_status().has_key_share);
-            stored_round_count += 1;
-        }
-        let request = Envelope {
-            round: RoundId(2),
-            message: Message::GetRecoveryReport(0),
-        };
-        replica.handle_event(get_now(), Event::Message(NodeId(2), request));
-        let find_votes = |action| match action {
-            Action::Send(_, envelope) => match envelope.message {
-                Message::RecoveryReport(report) => Some(report.latest_votes),
-                _ => None,
-            },
-            _ => None,
-        };
-        let actions = replica.poll_actions(get_now());
-        let votes = actions.into_iter().find_map(find_votes).unwrap();
-        assert!(votes.iter().any(|vote| vote.signer == replica.node()));
-        for vote in votes {
-            assert_eq!(vote.statement.height, expected.height);
-            vote.verify(&committee).unwrap();
+/// Returns the content of every file below `directory`.
+fn read_files(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut files = BTreeMap::new();
+    for path in fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+    {
+        match path.is_dir() {
+            true => files.extend(read_files(&path)),
+            false => files.extend([(path.clone(), fs::read(path).unwrap())]),
         }
     }
-    assert!(stored_round_count > 0);
+    files
 }
 
 #[test]
-fn node_resumes_its_round_and_serves_the_ended_one() {
+fn node_changes_nothing_in_an_open_round_of_an_earlier_format() {
+    for fixture in copy_fixtures().filter(Fixture::has_earlier_format) {
+        let expected = read_files(fixture.directory.path());
+        let Err(error) = NodeSetup::load(fixture.config.clone()) else {
+            panic!("the node accepts round 2");
+        };
+        let message = error.to_string();
+        assert!(
+            message.starts_with("round 2 has format version"),
+            "{message}"
+        );
+        for path in fixture.list_open_round_directories() {
+            assert!(message.contains(path.to_str().unwrap()), "{message}");
+        }
+        assert!(read_files(fixture.directory.path()) == expected);
+    }
+}
+
+#[test]
+fn node_serves_the_ended_round() {
     let _ = get_crypto_provider().install_default();
     for fixture in copy_fixtures() {
+        for path in fixture.list_open_round_directories() {
+            fs::remove_dir_all(path).unwrap();
+        }
         let setup = NodeSetup::load(fixture.config.clone()).unwrap();
         let committee = setup.committee.clone();
         // From version 3 on, the bidder list is private, and a fixture has the first carrier's key.
@@ -245,25 +199,8 @@ fn node_resumes_its_round_and_serves_the_ended_one() {
             let response = http.get(url).send().await.unwrap();
             response.error_for_status().unwrap().bytes().await.unwrap()
         };
-        let wait_for_bids = async {
-            loop {
-                let status: NodeStatus =
-                    serde_json::from_slice(&download("/v1/status").await).unwrap();
-                if status.accepted_bid_count == BID_COUNT as u64 {
-                    return (status, download(&get_path("archive/full", &node_key)).await);
-                }
-                tokio::time::sleep(Duration::from_millis(20)).await;
-            }
-        };
         let runtime = tokio::runtime::Runtime::new().unwrap();
-        let (status, archive) = runtime
-            .block_on(async { tokio::time::timeout(TIMEOUT, wait_for_bids).await })
-            .expect("the node executes the stored bids");
-        assert_eq!(
-            (status.round, status.phase, status.height),
-            (RoundId(2), Phase::Bidding, fixture.expected.height)
-        );
-        assert!(status.has_key_share);
+        let archive = runtime.block_on(download(&get_path("archive/full", &node_key)));
         let round = audit_first_round(&committee, &archive).round.unwrap();
         if round.manifest().format != Format::V1 {
             // The first carrier declared, so the exchange has posted a notice for it.

@@ -31,11 +31,10 @@ impl Ballot {
         self.outage == Outage::Confirmed && !self.is_released
     }
 
-    /// Counts `record` if it is a vote on `deadline` in a round of `format`.
+    /// Counts `record` if it is a vote on `deadline`.
     pub fn add_vote(
         &mut self,
         committee: &Committee,
-        format: Format,
         deadline: Deadline,
         position: Position,
         record: &Signed<Record>,
@@ -44,7 +43,7 @@ impl Ballot {
         if matches!(body, RecordBody::Hold { close_time } if (ItemKind::Bid, *close_time) == subject)
         {
             self.holds.entry(record.signer).or_insert(position);
-        } else if body.get_sealed_deadline(format) == Some(subject) && !self.is_held() {
+        } else if body.get_sealed_deadline(Format::CURRENT) == Some(subject) && !self.is_held() {
             self.seals.entry(record.signer).or_insert(position);
         }
         if self.outage == Outage::Undecided {

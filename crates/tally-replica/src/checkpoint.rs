@@ -238,22 +238,15 @@ fn start_final_plan(
         return false;
     };
     let (plan, claim_batches) = (plan.clone(), shard.list_accepted_batches(ItemKind::Claim));
-    let claims = match round.has_public_claims() {
-        true => shard.list_claims(),
-        false => Vec::new(),
-    };
     let round = round.clone();
     context.run_job("plan_archive", move |source, _| {
         let mut plan = ArchivePlan {
             claim_batches,
-            claims,
             ..ArchivePlan::clone(&plan)
         };
-        if !round.has_public_claims() {
-            match read_claims(source) {
-                Ok(parts) => plan.declarations = Some(merge_declarations(&round, &result, parts)),
-                Err(missing) => return FinalPlan(Err(missing)),
-            }
+        match read_claims(source) {
+            Ok(parts) => plan.declarations = Some(merge_declarations(&round, &result, parts)),
+            Err(missing) => return FinalPlan(Err(missing)),
         }
         let conclusion = plan.get_conclusion().expect("the plan is complete");
         FinalPlan(Ok((conclusion.into(), plan.encode_records().into())))

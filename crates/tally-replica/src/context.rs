@@ -44,8 +44,6 @@ pub(crate) struct Context {
     pub round_committee: Committee,
     pub node: NodeId,
     pub round: RoundId,
-    /// Whether batches of submissions name their origins. Releases before format 4 cannot parse that.
-    pub has_batch_origins: bool,
     /// The round's carriers, once the node has its manifest.
     pub roster: tally_protocol::Roster,
     /// See [`Event::ReadsStalled`](crate::Event::ReadsStalled).
@@ -76,7 +74,6 @@ impl Context {
             round_committee: config.committee.clone(),
             config,
             round,
-            has_batch_origins: true,
             roster: Default::default(),
             has_stalled_reads: false,
             now,
@@ -97,7 +94,6 @@ impl Context {
     /// Takes the round's adopted manifest.
     pub fn set_manifest(&mut self, manifest: &tally_protocol::Manifest) {
         self.roster = manifest.carriers.clone();
-        self.has_batch_origins = manifest.format >= tally_protocol::Format::V4;
     }
 
     pub fn committee(&self) -> &Committee {

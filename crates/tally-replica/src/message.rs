@@ -205,7 +205,7 @@ pub enum Message {
     },
     /// Asks for [`Message::ChunkShares`] of the chunk at this index, as soon as they are released.
     GetShares(u32),
-    /// See [`DowntimeReport`]. It is sent only in rounds of version 4 or later.
+    /// See [`DowntimeReport`].
     Downtime(DowntimeReport),
     /// The sender has released its share set of every chunk.
     SharesReady,

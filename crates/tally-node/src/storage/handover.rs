@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Committee, Digest, RoundId, SigningKey};
-use tally_replica::Directory;
 
 use super::chain::read_stored_chain;
 use super::commits::LOG_FILE_NAME;
@@ -15,10 +14,10 @@ use super::files::{
     PathContext, Series, allow_missing, check_existence, erase_file, sync_directory,
 };
 use super::keys::{erase_round, has_key_share};
+use super::old_rounds::check_round_format;
 use super::owner::Owner;
 use super::record::RecordCodec;
 use super::slots::get_slot_path;
-use super::untagged::UntaggedFiles;
 use super::{
     BatchIndex, CHECKPOINTS_FILE_NAME, Ending, LAST_ENDING_FILE_NAME, PLAN_FILE_NAME, ROUND_PREFIX,
     Storage,
@@ -43,6 +42,10 @@ impl Storage {
         let in_data = owner.check_directory(data_directory, unused_successor)?;
         let next_round = read_next_round([key_directory, data_directory], codec)?;
         Self::check_chain(key_directory, committee, next_round)?;
+        if in_data.is_none() && owner.has_other_round_format(data_directory)? {
+            let round = next_round.max(owner.first_round);
+            check_round_format([key_directory, data_directory], committee, round, codec)?;
+        }
         let Some(previous) = in_data.or(in_keys) else {
             return Ok(());
         };
@@ -161,13 +164,12 @@ fn erase_files(directory: &Path) -> Result<()> {
 
 /// Makes `owner` the owner of both directories. The committee that it succeeds has usually begun to
 /// wait for a manifest in the new committee's first round, and those files are deleted.
-/// Returns the codec for the rounds that have not ended.
 pub(super) fn claim_directories(
     owner: &Owner,
     key_rounds: &Series,
     data_rounds: &Series,
     codec: RecordCodec,
-) -> Result<RecordCodec> {
+) -> Result<()> {
     let directories = [&*key_rounds.directory, &data_rounds.directory];
     let unused_successor = find_unused_successor(owner, directories, codec)?;
     let in_keys = owner.check_directory(&key_rounds.directory, unused_successor)?;
@@ -184,11 +186,5 @@ pub(super) fn claim_directories(
         erase_files(&key_path)?;
         erase_round(&key_path)?;
     }
-    let (next_round, mut lengths) = (read_next_round(directories, codec)?, Vec::new());
-    for (rounds, directory) in [(key_rounds, Directory::Key), (data_rounds, Directory::Data)] {
-        let untagged = UntaggedFiles::load(rounds, directory, next_round)?;
-        owner.write(&rounds.directory, &untagged)?;
-        lengths.extend(untagged.list_lengths());
-    }
-    Ok(codec.limit_untagged_records(lengths))
+    (directories.into_iter()).try_for_each(|directory| owner.write(directory))
 }

@@ -15,6 +15,7 @@ mod handover;
 mod index;
 mod keys;
 mod log;
+mod old_rounds;
 mod owner;
 mod record;
 mod retention;
@@ -24,7 +25,6 @@ mod stalls;
 mod succession_keys;
 #[cfg(test)]
 mod tests;
-mod untagged;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -116,8 +116,6 @@ pub(crate) struct Storage {
     /// Locked while a file of standings is written or opened.
     award_stores: Mutex<BTreeMap<RoundId, Weak<AwardStore>>>,
     codec: RecordCodec,
-    /// For the current round, whose files a crash can leave with the blocks of deleted ones.
-    round_codec: RecordCodec,
     key_rounds: Series,
     data_rounds: Series,
     checkpoint_log: Mutex<Log>,
@@ -169,7 +167,7 @@ impl Storage {
     ) -> Result<Self> {
         let key_rounds = Series::new(key_directory, ROUND_PREFIX);
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
-        let round_codec = claim_directories(owner, &key_rounds, &data_rounds, codec)?;
+        claim_directories(owner, &key_rounds, &data_rounds, codec)?;
 
         let (checkpoint_log, records) =
             Log::open(&data_directory.join(CHECKPOINTS_FILE_NAME), codec)?;
@@ -189,7 +187,6 @@ impl Storage {
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
             codec,
-            round_codec,
             key_rounds,
             data_rounds,
             checkpoint_log: Mutex::new(checkpoint_log),
@@ -258,7 +255,7 @@ impl Storage {
             checkpoints,
             ..StoredState::default()
         };
-        let (round, codec) = (self.get_current_round(), self.round_codec);
+        let (round, codec) = (self.get_current_round(), self.codec.require_tags());
         // Later rounds stay: with an old data directory, their secrets are still needed.
         for number in self
             .key_rounds

@@ -6,11 +6,10 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use rand_core::Rng;
 use serde::{Deserialize, Serialize};
-use tally_protocol::{Committee, Digest, PublicKey, RoundId, ShardIndex};
+use tally_protocol::{Committee, Digest, Format, PublicKey, RoundId, ShardIndex};
 
 use super::ROUND_PREFIX;
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
-use super::untagged::UntaggedFiles;
 use crate::workers::SYSTEM_RNG;
 
 pub(super) const FILE_NAME: &str = "owner.toml";
@@ -27,6 +26,8 @@ pub(super) struct Owner {
     pub shard: Option<u8>,
     /// The random key of the records' checksums. A coordinator derives its key from the identity.
     checksum_key: Option<Digest>,
+    /// The only format of rounds that the last release to start runs. Those up to 0.4.0 write none.
+    round_format: Option<u8>,
 }
 
 impl Owner {
@@ -39,6 +40,7 @@ impl Owner {
             first_round,
             shard: None,
             checksum_key: None,
+            round_format: Some(Format::CURRENT as u8),
         }
     }
 
@@ -56,6 +58,11 @@ impl Owner {
         let text = allow_missing(fs::read_to_string(&path)).with_path("read", &path)?;
         (text.map(|text| toml::from_str(&text)).transpose())
             .with_context(|| format!("{} is invalid", path.display()))
+    }
+
+    /// Returns whether the last release to start on `directory` ran rounds of another format.
+    pub fn has_other_round_format(&self, directory: &Path) -> Result<bool> {
+        Ok(Self::read(directory)?.is_some_and(|stored| stored.round_format != self.round_format))
     }
 
     /// Returns the checksum key that either of `directories` has, or else a new one.
@@ -127,8 +134,8 @@ impl Owner {
         Ok(Some(stored))
     }
 
-    pub fn write(&self, directory: &Path, untagged: &UntaggedFiles) -> Result<()> {
-        let text = format!("{}\n{}", toml::to_string(self)?, untagged.to_toml()?);
+    pub fn write(&self, directory: &Path) -> Result<()> {
+        let text = toml::to_string(self)?;
         replace_file(&directory.join(FILE_NAME), &[text.as_bytes()])
     }
 }

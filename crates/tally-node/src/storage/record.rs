@@ -122,8 +122,8 @@ impl Record {
 #[derive(Clone, Copy)]
 pub(super) struct RecordCodec {
     key: [u8; 32],
-    /// The files that can have untagged records, and the offsets below which they can. `None` allows any.
-    untagged_lengths: Option<&'static [(FileTag, u64)]>,
+    /// Whether it reads the records of releases up to 0.3.0, which have no tag.
+    allows_untagged: bool,
 }
 
 impl RecordCodec {
@@ -137,23 +137,16 @@ impl RecordCodec {
     pub fn from_key(key: [u8; 32]) -> Self {
         Self {
             key,
-            untagged_lengths: None,
+            allows_untagged: true,
         }
     }
 
-    /// Returns a codec that reads untagged records only within `lengths`. It leaks that short list, so call
-    /// it once per start.
-    pub fn limit_untagged_records(self, lengths: Vec<(FileTag, u64)>) -> Self {
+    /// Returns the codec of the current round, in which a record without a tag can be a deleted file's block.
+    pub fn require_tags(self) -> Self {
         Self {
-            untagged_lengths: Some(lengths.leak()),
+            allows_untagged: false,
             ..self
         }
-    }
-
-    fn allows_untagged_record(&self, file_tag: FileTag, offset: u64) -> bool {
-        self.untagged_lengths.is_none_or(|lengths| {
-            (lengths.iter()).any(|(tag, length)| *tag == file_tag && offset < *length)
-        })
     }
 
     pub fn encode_header(&self, header: &Header, offset: u64) -> [u8; HEADER_SIZE] {
@@ -174,7 +167,7 @@ impl RecordCodec {
     fn decode_header(&self, bytes: &[u8], offset: u64, file_tag: FileTag) -> Option<Record> {
         let header = Header::deserialize(&mut bytes.strip_prefix(&MARKER)?).ok()?;
         let is_own = header.file_tag == file_tag
-            || header.file_tag == FileTag::ABSENT && self.allows_untagged_record(file_tag, offset);
+            || header.file_tag == FileTag::ABSENT && self.allows_untagged;
         let is_intact = is_own && self.encode_header(&header, offset) == bytes;
         is_intact.then_some(Record { offset, header })
     }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::{Format, NodeId, RecordBody, Timestamp};
+use tally_protocol::{NodeId, RecordBody, Timestamp};
 
 use super::Environment;
 use super::meter::UptimeMeter;
@@ -87,8 +87,7 @@ impl OutageMonitor {
                 && context.get_time() < deadline.time + MAX_REPORT_DEFERRAL;
             self.has_reported = had_outage.is_some() && !meter.is_report_deferred;
         }
-        // A node of an earlier release closes a connection that brings an unknown message.
-        if (control.round.as_ref()).is_some_and(|round| round.manifest().format >= Format::V4) {
+        if control.round.is_some() {
             self.send_downtime_report(context, peers, &meter.uptime);
         }
         // The ledger of a restarted node may still be at an earlier deadline.

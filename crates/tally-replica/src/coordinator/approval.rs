@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tally_protocol::api::Objection;
-use tally_protocol::{Certificate, Checkpoint, Digest, Format, Motion, Record, RecordBody, Signed};
+use tally_protocol::{Digest, Format, Motion, Record, RecordBody, Signed};
 
 use super::delayed_amendments::{DelayedAmendments, is_amendment};
 use super::hold::Hold;
@@ -25,8 +25,8 @@ enum Review {
 /// A job's result: a proposal's digest, and why its manifest is invalid.
 pub(crate) struct ManifestCheck(pub Digest, pub Option<String>);
 
+#[derive(Default)]
 pub(super) struct Approval {
-    min_format: Format,
     reviews: BTreeMap<Digest, Review>,
     operator_approvals: BTreeSet<Digest>,
     /// The proposals that a stored record of this node declines, and whether one does so as late.
@@ -35,19 +35,6 @@ pub(super) struct Approval {
 }
 
 impl Approval {
-    /// Version 3 stays allowed until one of the `checkpoints` has version 4, so that nodes can upgrade
-    /// before the carriers do. After that, the exchange cannot use it to evade the proofs of awards.
-    pub fn new(checkpoints: &[Certificate<Checkpoint>]) -> Self {
-        let events = (checkpoints.iter()).find_map(|end| end.statement.conclusion.get_events());
-        Self {
-            min_format: events.map_or(Format::V3, |_| Format::V4),
-            reviews: BTreeMap::new(),
-            operator_approvals: BTreeSet::new(),
-            objections: BTreeMap::new(),
-            delayed: DelayedAmendments::default(),
-        }
-    }
-
     /// Overrides the policy for one proposal, or returns why it stays declined.
     pub fn add_operator_approval(&mut self, digest: Digest) -> Result<(), &str> {
         if let Some(Review::Rejected(reason)) = self.reviews.get(&digest) {
@@ -92,7 +79,7 @@ impl Approval {
             let review = self
                 .reviews
                 .entry(digest)
-                .or_insert_with(|| start_review(context, digest, motion, self.min_format));
+                .or_insert_with(|| start_review(context, digest, motion));
             let is_late_amendment = is_past_close && is_amendment(motion);
             let decline = |mut reason: String| {
                 reason.truncate(reason.floor_char_boundary(MAX_OBJECTION_LENGTH));
@@ -156,16 +143,11 @@ impl Approval {
     }
 }
 
-fn start_review(
-    context: &mut Context,
-    digest: Digest,
-    motion: &Motion,
-    min_format: Format,
-) -> Review {
+fn start_review(context: &mut Context, digest: Digest, motion: &Motion) -> Review {
     let Motion::Open(manifest) = motion else {
         return Review::Checked(None);
     };
-    if manifest.format < min_format {
+    if manifest.format != Format::CURRENT {
         let (version, expected) = (manifest.format as u8, Format::CURRENT as u8);
         return Review::Checked(Some(format!(
             "the manifest has format version {version}; expected {expected}, so upgrade `tally`"
@@ -183,41 +165,30 @@ fn start_review(
 
 #[cfg(test)]
 mod tests {
-    use tally_protocol::{Conclusion, Manifest};
+    use tally_protocol::Manifest;
 
     use super::*;
-    use crate::harness::{Harness, ROUND, create_digest};
+    use crate::harness::{Harness, create_digest};
 
     #[test]
-    fn version_3_is_declined_once_a_round_of_version_4_has_ended() {
+    fn manifest_of_an_earlier_format_is_declined() {
         let (mut harness, _) = Harness::start_voting();
-        let digest = create_digest(1);
-        for (events, expected) in [
-            (None, [true, false, false]),
-            (Some(digest), [true, true, false]),
+        for (format, expected) in [
+            (Format::V1, true),
+            (Format::V4, true),
+            (Format::CURRENT, false),
         ] {
-            // The last round was cancelled before it had a manifest, and so a version.
-            let checkpoints = [events, None].map(|events| Certificate {
-                statement: Checkpoint {
-                    round: ROUND,
-                    conclusion: Conclusion::from_cancellation(digest, None, events),
-                },
-                signatures: Vec::new(),
-            });
-            let min_format = Approval::new(&checkpoints).min_format;
-            let are_declined = [Format::V2, Format::V3, Format::V4].map(|format| {
-                let motion = Motion::Open(
-                    Manifest {
-                        format,
-                        ..Manifest::default()
-                    }
-                    .into(),
-                );
-                let review =
-                    start_review(&mut harness.replica.context, digest, &motion, min_format);
-                matches!(review, Review::Checked(Some(_)))
-            });
-            assert_eq!(are_declined, expected, "{events:?}");
+            let manifest = Manifest {
+                format,
+                ..Manifest::default()
+            };
+            let (context, motion) = (&mut harness.replica.context, Motion::Open(manifest.into()));
+            let review = start_review(context, create_digest(1), &motion);
+            assert_eq!(
+                matches!(review, Review::Checked(Some(_))),
+                expected,
+                "{format:?}"
+            );
         }
     }
 }

@@ -67,7 +67,7 @@ impl Coordinator {
             checkpoints: stored.checkpoints.clone(),
             ledger: Ledger::default(),
             extension_preview: ExtensionPreview::default(),
-            approval: Approval::new(&stored.checkpoints),
+            approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
             secrets: Secrets::load(stored.secrets.take()),
             participant: Participant::default(),

@@ -439,7 +439,6 @@ impl Execution {
         );
         self.scheduler.start_jobs(context, &verifier);
         if let Some(bids) = &verifier.closed_bids
-            && !round.has_public_claims()
             && !self.closed_kinds.contains(&ItemKind::Claim)
         {
             let idle_count =

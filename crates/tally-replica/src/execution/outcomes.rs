@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tally_protocol::api::participation::{BidCounts, Participation};
 use tally_protocol::{
-    CarrierIndex, Claim, Digest, ItemId, ItemKind, LaneIndex, LaneResult, Manifest, Outcome, Reason,
+    CarrierIndex, Digest, ItemId, ItemKind, LaneIndex, LaneResult, Manifest, Outcome, Reason,
 };
 
 use super::id_index::IdIndex;
@@ -52,12 +52,6 @@ impl Accepted {
         let find_batch = |(_, index): &(_, u32)| Some(self.batches.range(..=index).next_back()?.0);
         let keys = BTreeSet::from_iter(own.filter_map(find_batch));
         keys.into_iter().map(|key| &self.batches[key])
-    }
-
-    /// Lists the carrier and the lane of each item.
-    pub fn list_items(&self) -> impl Iterator<Item = (CarrierIndex, LaneIndex)> {
-        ((0..).map(CarrierIndex).zip(&self.indices))
-            .flat_map(|(carrier, lanes)| lanes.iter().map(move |&(lane, _)| (carrier, lane)))
     }
 
     /// Counts the items on the lanes that are not `excluded`, which has a flag for each lane of `manifest`.
@@ -197,13 +191,6 @@ impl Outcomes {
         }
     }
 
-    pub fn get_sorted_claims(&self) -> Vec<Claim> {
-        let items = self.claims.list_items();
-        let mut claims = Vec::from_iter(items.map(|(carrier, lane)| Claim { lane, carrier }));
-        claims.sort_unstable();
-        claims
-    }
-
     /// Adds `batches`, which hold the accepted items from index `start` on, and returns the index
     /// after their last one. Returns `None` if the list ends before that.
     pub(super) fn index_batches(
@@ -246,18 +233,10 @@ impl Outcomes {
 
     /// Returns the outcome of `item` after the first `index` outcomes, unless it is among them.
     fn decide_item(&self, kind: ItemKind, index: u32, item: VerifiedItem) -> Option<Outcome> {
-        let VerifiedItem {
-            mut outcome,
-            claimed_bid,
-            ..
-        } = item;
+        let mut outcome = item.outcome;
         let is_earlier = |other: Option<u32>| other.is_some_and(|other| other < index);
         if is_earlier(self.find(&outcome.id)) {
             return None;
-        }
-        let get_accepted_bid = || Some(self.list[self.bids.find(&outcome)? as usize].id);
-        if claimed_bid.is_some() && claimed_bid != get_accepted_bid() {
-            outcome.refusal = Some(Reason::UnknownBid);
         }
         if outcome.refusal.is_none() && is_earlier(self.get_accepted(kind).find(&outcome)) {
             outcome.refusal = Some(Reason::Duplicate);

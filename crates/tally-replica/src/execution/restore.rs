@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Digest, Format, ItemKind, VerifiedRound};
+use tally_protocol::{Digest, ItemKind, VerifiedRound};
 
 use super::ExecutionOutput;
 use super::closed_set::CiphertextDigests;
@@ -135,7 +135,7 @@ pub(super) fn restore_execution(
 ) -> Restored {
     let is_usable = |record: &OutcomeRecord| {
         block_ids.get((record.root.height as usize).wrapping_sub(1)) == Some(&record.block)
-            && (round.manifest().format < Format::V3 || record.has_every_ciphertext())
+            && record.has_every_ciphertext()
     };
     let lane_count = round.manifest().lanes.len();
     let (roots, mut outcomes, stored_blocks) = load_records(source, is_usable);

@@ -4,10 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights, verify_claim};
-use tally_protocol::{
-    Digest, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
-};
+use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights};
+use tally_protocol::{Digest, ItemKind, Outcome, Reason, ValidBid, VerifiedRound};
 
 use super::declarations::ClosedBids;
 use super::totals::{Location, Totals};
@@ -21,8 +19,6 @@ const MAX_READ_SIZE: usize = 8 << 20;
 #[derive(Clone, Copy)]
 pub(super) struct VerifiedItem {
     pub outcome: Outcome,
-    /// For a version 1 claim with a valid proof, the bid that it is about.
-    pub claimed_bid: Option<ItemId>,
     /// For a valid bid, the digest of its ciphertext.
     pub ciphertext: Option<Digest>,
 }
@@ -152,15 +148,11 @@ impl Verifier {
                         lane: item.lane,
                         refusal: None,
                     };
-                    let mut claimed_bid = None;
                     if self.round.manifest().get_lane(item.lane).is_none() {
                         outcome.refusal = Some(Reason::UnknownLane);
-                    } else if id.kind == Some(ItemKind::Claim) && !self.round.has_public_claims() {
+                    } else if id.kind == Some(ItemKind::Claim) {
                         declarations.push((outcome, &item.bytes[..]));
                         declaration_origins.push((outputs.len(), items.len()));
-                    } else if id.kind == Some(ItemKind::Claim) {
-                        let verdict = self.verify_claim(key, item);
-                        (claimed_bid, outcome.refusal) = (verdict.ok(), verdict.err());
                     } else if let Some(ValidBid { bids, indices }) = screened_bids.get(items.len())
                     {
                         let location = Location {
@@ -181,7 +173,6 @@ impl Verifier {
                     }
                     items.push(Some(VerifiedItem {
                         outcome,
-                        claimed_bid,
                         ciphertext: None,
                     }));
                 }
@@ -288,27 +279,6 @@ impl Verifier {
     fn get_closed_bids(&self) -> &ClosedBids {
         (self.closed_bids.as_ref()).expect("claims are verified only after the result")
     }
-
-    /// Returns the id of the bid that a version 1 claim proves to say yes at the clearing price.
-    fn verify_claim(&self, carrier: &PublicKey, item: &Item) -> Result<ItemId, Reason> {
-        let step = self.get_closed_bids().result.lanes[item.lane.0 as usize]
-            .clearing_step
-            .ok_or(Reason::LaneNotCleared)?;
-        let (bid, proof) = item
-            .bytes
-            .split_at_checked(self.round.layout().bid_size())
-            .ok_or(Reason::Malformed)?;
-        let context = self.round.get_claim_context(carrier, item.lane);
-        verify_claim(self.round.encryption_key(), &context, bid, step, proof)
-            .map_err(Reason::from)?;
-        Ok(ItemId::new(
-            ItemKind::Bid,
-            self.round.id(),
-            carrier,
-            item.lane,
-            bid,
-        ))
-    }
 }
 
 #[cfg(test)]
@@ -316,7 +286,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use rand_core::SeedableRng;
-    use tally_protocol::{LaneIndex, Submission};
+    use tally_protocol::{Item, LaneIndex, Submission};
 
     use super::*;
     use crate::harness::{Harness, ROUND, create_digest, derive_key};

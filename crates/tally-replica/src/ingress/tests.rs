@@ -877,26 +877,23 @@ fn six_peers_get_only_their_quotas_stored_whoever_relays_them() {
 }
 
 #[test]
-fn batch_needs_its_origins_signature_unless_the_format_has_none() {
-    for has_origins in [true, false] {
-        let mut entry = EntryNode::start();
-        entry.node.replica.context.has_batch_origins = has_origins;
-        let submission = entry.create_lane_submission(0);
-        let signed = entry.node.sign_batch(3, submission.clone());
-        let mut bytes = signed.bytes().to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
-        let forged = Batch::parse(bytes.into()).unwrap();
-        assert_eq!(forged.id(), signed.id());
-        let submissions = vec![submission, entry.create_lane_submission(1)];
-        let unsigned = Batch::from_submissions(ItemKind::Bid, submissions);
-        for (batch, expected) in [
-            (Arc::new(forged), false),
-            (Arc::new(unsigned), !has_origins),
-            (signed, has_origins),
-        ] {
-            entry.node.receive(2, Message::Batch(batch.clone()));
-            assert_eq!(entry.node.has_stored(batch.id()), expected);
-        }
+fn batch_needs_its_origins_signature() {
+    let mut entry = EntryNode::start();
+    let submission = entry.create_lane_submission(0);
+    let signed = entry.node.sign_batch(3, submission.clone());
+    let mut bytes = signed.bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    let forged = Batch::parse(bytes.into()).unwrap();
+    assert_eq!(forged.id(), signed.id());
+    let submissions = vec![submission, entry.create_lane_submission(1)];
+    let unsigned = Batch::from_submissions(ItemKind::Bid, submissions);
+    for (batch, expected) in [
+        (Arc::new(forged), false),
+        (Arc::new(unsigned), false),
+        (signed, true),
+    ] {
+        entry.node.receive(2, Message::Batch(batch.clone()));
+        assert_eq!(entry.node.has_stored(batch.id()), expected);
     }
 }
 
@@ -1020,23 +1017,6 @@ fn bids_cannot_use_up_the_quota_for_declarations() {
     assert_eq!(
         [0, 1].map(&mut declare),
         [None, Some(ErrorCode::Overloaded)]
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a round of format 3 has no quota for submissions")]
-fn known_issue_six_peers_exceed_their_quotas_in_a_version_3_round() {
-    let mut entry = EntryNode::start_with_origin_quota();
-    entry.node.replica.context.has_batch_origins = false;
-    for lane in 0..120 {
-        let submissions = vec![entry.create_lane_submission(lane)];
-        let batch = Arc::new(Batch::from_submissions(ItemKind::Bid, submissions));
-        entry.node.acknowledge(2..=7, batch.id());
-        entry.node.receive(2, Message::Batch(batch));
-    }
-    assert!(
-        entry.list_stored_batches().count() <= 6 * ORIGIN_QUOTA_ITEMS as usize,
-        "known issue: a round of format 3 has no quota for submissions"
     );
 }
 

@@ -202,7 +202,7 @@ impl Ledger {
             {
                 Err("the withdrawal does not name lanes of the round's manifest in ascending order")
             }
-            // Nodes of 0.3.0 lack these two rules, and apply the logs of version 3 rounds too.
+            // The log of an ended round of version 3 is executed again without these two rules.
             (Motion::Release { .. }, Some(terms))
                 if terms.manifest.format >= Format::V4 && self.ballot.is_released =>
             {
@@ -486,11 +486,10 @@ impl Ledger {
     }
 
     fn add_vote(&mut self, context: &Context, position: Position, record: &Signed<Record>) {
-        let (Some(deadline), Some(terms)) = (self.deadline(), &self.terms) else {
+        let Some(deadline) = self.deadline() else {
             return;
         };
-        let format = terms.manifest.format;
-        (self.ballot).add_vote(context.committee(), format, deadline, position, record);
+        (self.ballot).add_vote(context.committee(), deadline, position, record);
         if self.ballot.outage == Outage::Confirmed {
             self.events.held_closes.insert(deadline.time);
             self.transcript.extend(self.ballot.holds.values());

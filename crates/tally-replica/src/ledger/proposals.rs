@@ -109,7 +109,7 @@ impl Ledger {
             .filter(|proposal| discriminant(&proposal.motion) == discriminant(motion));
         let count = same_kind.clone().count();
         let unadopted_count = same_kind.filter(|proposal| !proposal.is_adopted).count();
-        // Nodes of 0.3.0 count the adopted withdrawals, and apply the logs of version 3 rounds too.
+        // The log of an ended round of version 3 is executed again, and counts the adopted withdrawals.
         let is_version_4 =
             (self.terms.as_ref()).is_some_and(|terms| terms.manifest.format >= Format::V4);
         match motion {

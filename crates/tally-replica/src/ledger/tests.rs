@@ -178,7 +178,7 @@ fn release_is_not_adopted_once_the_hold_has_expired() {
     }
 }
 
-/// Nodes of 0.3.0 apply the log of a version 3 round too, and ignore its 65th withdrawal.
+/// The nodes that ran a version 3 round ignored its 65th withdrawal.
 #[test]
 fn adopted_withdrawals_make_room_for_others_only_from_version_4() {
     for (format, expected_count) in [(Format::V3, 64), (Format::V4, 65)] {
@@ -229,28 +229,14 @@ fn objections_of_one_node_take_a_bounded_part_of_the_status() {
     );
 }
 
-/// Nodes of 0.3.0 apply the same log, and must reach the same state.
+/// Executing that log again must give the state that its nodes had.
 #[test]
-#[should_panic(expected = "known issue: a version 3 round is extended after its release")]
-fn known_issue_version_3_round_is_extended_after_its_release() {
+fn log_of_a_version_3_round_has_amendments_after_the_end_of_a_hold() {
     let mut round = HeldRound::new(Format::V3);
-    assert!(round.approve_motion(RELEASE));
-    assert!(
-        !round.approve_motion(EXTENSION),
-        "known issue: a version 3 round is extended after its release"
-    );
-}
-
-/// The same holds for this rule.
-#[test]
-#[should_panic(expected = "known issue: a version 3 round is released after its hold has expired")]
-fn known_issue_version_3_round_is_released_after_its_hold_has_expired() {
+    assert!(round.approve_motion(RELEASE) && round.approve_motion(EXTENSION));
     let (mut round, close_time) = (HeldRound::new(Format::V3), CLOSE_TIME);
     round.order_records(1..=7, RecordBody::HoldExpired { close_time });
-    assert!(
-        !round.approve_motion(RELEASE),
-        "known issue: a version 3 round is released after its hold has expired"
-    );
+    assert!(round.approve_motion(RELEASE));
 }
 
 #[test]

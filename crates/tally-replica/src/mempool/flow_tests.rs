@@ -11,8 +11,6 @@ const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
 /// Returns a node during bidding, which hears all of its peers.
 fn start_node() -> Harness {
     let mut node = Harness::new(Limits::default(), StoredState::default());
-    // Flow control does not depend on who has signed a batch.
-    node.replica.context.has_batch_origins = false;
     node.replica.open_set(Deadline {
         kind: ItemKind::Bid,
         time: CLOSE_TIME,
@@ -36,10 +34,7 @@ fn create_batch(node: &Harness, number: u32, item_count: usize) -> Arc<Batch> {
         vec![Item { lane, bytes }; item_count],
     );
     let submission = Submission::sign(&node.committee, &key, ItemKind::Bid, ROUND, &items);
-    Arc::new(Batch::from_submissions(
-        ItemKind::Bid,
-        vec![submission.unwrap()],
-    ))
+    node.sign_batch(21, submission.unwrap())
 }
 
 fn offer_batch(node: &mut Harness, origin: u8, number: u32, delay_ms: u16) -> Arc<Batch> {

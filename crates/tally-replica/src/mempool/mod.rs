@@ -252,9 +252,9 @@ impl Mempool {
 
     /// Returns a new `batch` of submissions with this node as its origin, if it needs one.
     pub fn assign_origin(&self, context: &Context, batch: Batch) -> Batch {
-        match context.has_batch_origins && !self.quotas.is_within_allowance(&batch) {
-            true => batch.sign_origin(context.round, |statement| context.sign(statement)),
-            false => batch,
+        match self.quotas.is_within_allowance(&batch) {
+            true => batch,
+            false => batch.sign_origin(context.round, |statement| context.sign(statement)),
         }
     }
 

@@ -35,7 +35,7 @@ pub(super) enum Owner {
     /// The signer of the only submission, which is complete. No node can derive another such batch from
     /// it, and all that publish it give it one id, so it crosses each link once.
     Carrier(PublicKey),
-    /// Nobody, which only a round of format 3 allows.
+    /// Nobody, so only a certificate lets a node store it.
     Absent,
 }
 
@@ -58,9 +58,7 @@ pub(super) fn has_carrier_signature(context: &Context, batch: &Batch) -> bool {
         header.round == context.round
             && header.verify(&context.round_committee, submission.signature())
     };
-    !context.has_batch_origins
-        || batch.origin().is_some()
-        || batch.submissions().iter().all(is_signed)
+    batch.origin().is_some() || batch.submissions().iter().all(is_signed)
 }
 
 /// The records, if `true`, or else the submissions that one node has signed.
@@ -147,9 +145,6 @@ impl Quotas {
     /// Returns whether `owner` may store batch `id` in this round without a certificate.
     pub fn has_owner_capacity(&self, context: &Context, id: &BatchId, owner: Owner) -> bool {
         let (limits, is_record) = (context.limits(), id.kind.is_none());
-        if !is_record && !context.has_batch_origins {
-            return !matches!(owner, Owner::Node(_));
-        }
         let origin = match owner {
             Owner::Node(origin) => origin,
             // Every node can use the allowance before it hears of the others' batches.

@@ -9,9 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use tally_protocol::{
-    Committee, Directive, Format, ItemKind, NodeId, NodeSet, Record, RecordBody, Signed,
-};
+use tally_protocol::{Committee, Directive, ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use crate::Deadline;
 use crate::ballot::Ballot;
@@ -114,10 +112,7 @@ impl ShardLedger {
                     self.apply_directive(*directive);
                 }
             }
-            // The undated seals of format 1 are in shared logs only, where the control ledger counts them.
-            (_, Some(deadline)) => {
-                (self.ballot).add_vote(committee, Format::CURRENT, deadline, position, record)
-            }
+            (_, Some(deadline)) => (self.ballot).add_vote(committee, deadline, position, record),
             (_, None) => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tally_protocol::{Certificate, Checkpoint, Claim, ItemKind, ShardIndex};
+use tally_protocol::{Certificate, Checkpoint, ItemKind, ShardIndex};
 
 use super::Shard;
 use crate::context::Context;
@@ -46,10 +46,6 @@ impl ShardSource for Shard {
             ItemKind::Bid => self.execution.outcomes.bids.get_batches(),
             ItemKind::Claim => self.execution.outcomes.claims.get_batches(),
         }
-    }
-
-    fn list_claims(&self) -> Vec<Claim> {
-        self.execution.outcomes.get_sorted_claims()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::num::NonZeroU8;
 use std::sync::Arc;
 
-use tally_protocol::{Claim, ItemKind, ShardIndex};
+use tally_protocol::{ItemKind, ShardIndex};
 
 use super::bids::{MergedBids, get_head_digests, has_elements};
 use super::claims::decode_claims;
@@ -100,10 +100,6 @@ impl ShardSource for ShardSummaries {
     }
 
     fn list_accepted_batches(&self, _: ItemKind) -> Vec<AcceptedItems> {
-        Vec::new()
-    }
-
-    fn list_claims(&self) -> Vec<Claim> {
         Vec::new()
     }
 }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tally_crypto::PointBatch;
-use tally_protocol::{Claim, ClosedSet, ItemKind, LaneIndex, VerifiedRound};
+use tally_protocol::{ClosedSet, ItemKind, LaneIndex, VerifiedRound};
 
 use super::claims::ClaimPart;
 use crate::context::Context;
@@ -60,7 +60,4 @@ pub(crate) trait ShardSource {
 
     /// Returns the control log's batches with an accepted item of `kind`, in log order.
     fn list_accepted_batches(&self, kind: ItemKind) -> Vec<AcceptedItems>;
-
-    /// Returns the accepted claims of a round with public claims, in the order of the archive.
-    fn list_claims(&self) -> Vec<Claim>;
 }

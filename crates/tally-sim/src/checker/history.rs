@@ -340,23 +340,16 @@ impl Checker<'_> {
     }
 }
 
-/// Returns the nodes that have rightly declined every timely upload of `send`, if no node has admitted one. They can
-/// refuse it as `not_recorded_before_close`, which the shared checks would take to prove an admission.
+/// Returns the nodes that had no duty to admit `send`, if no node has admitted it. They can refuse it as
+/// `not_recorded_before_close`, which the shared checks would take to prove an admission.
 fn find_excused_nodes(send: &SendRecord) -> NodeSet {
-    let select_nodes = |is_match: fn(&Upload) -> bool| -> NodeSet {
-        (send
-            .uploads
-            .iter()
-            .filter(|upload| is_match(upload))
-            .map(|upload| upload.node))
-        .collect()
-    };
-    match send.uploads.iter().any(|upload| upload.is_admitted) {
-        true => NodeSet::default(),
-        false => select_nodes(|upload| upload.latest_arrival_ms.is_none()).difference(
-            select_nodes(|upload| upload.latest_arrival_ms.is_some_and(|time_ms| time_ms < 0)),
-        ),
+    if send.uploads.iter().any(|upload| upload.is_admitted) {
+        return NodeSet::default();
     }
+    let uploads = send.uploads.iter();
+    let is_timely = |upload: &&Upload| upload.latest_arrival_ms.is_some_and(|time_ms| time_ms < 0);
+    let timely_nodes = uploads.clone().filter(is_timely).map(|upload| upload.node);
+    NodeSet::from_iter(uploads.map(|upload| upload.node)).difference(timely_nodes.collect())
 }
 
 /// Names the promise of the last failed check, and describes all that failed.

@@ -749,32 +749,12 @@ fn write_untagged_block(disk: &Disk, name: &str, block_index: usize, payload: &[
     disk.open_file(name).write_all_at(&block, offset).unwrap();
 }
 
-/// Rewrites the `owner.toml` at `name`, as each start of those releases did.
-fn remove_untagged_table(disk: &Disk, name: &str) {
-    let text = fs::read_to_string(disk.get_path(name)).unwrap();
-    fs::write(disk.get_path(name), text.split('[').next().unwrap()).unwrap();
-}
-
 #[test]
 fn untagged_block_of_a_deleted_log_is_no_record() {
     let disk = Disk::new();
     drop(disk.open_round());
     write_untagged_block(&disk, "keys/round-1/votes-0", 0, b"a");
     assert!(disk.open_round().state.votes.is_empty());
-}
-
-/// Nothing tells that block from one that the earlier release wrote to this file.
-#[test]
-#[should_panic(expected = "known issue: a block that predates the upgrade passes in any log")]
-fn known_issue_untagged_block_that_predates_the_upgrade_is_no_record() {
-    let disk = Disk::new();
-    drop(disk.open_round());
-    remove_untagged_table(&disk, "keys/owner.toml");
-    write_untagged_block(&disk, "keys/round-1/votes-0", 0, b"stale");
-    assert!(
-        disk.open_round().state.votes.is_empty(),
-        "known issue: a block that predates the upgrade passes in any log"
-    );
 }
 
 #[test]
@@ -787,35 +767,6 @@ fn known_issue_untagged_block_among_the_checkpoints_is_no_record() {
         disk.open_as(1, &create_committee(&[1, 2, 3], 1)).is_ok(),
         "known issue: an untagged block among the checkpoints stops the start"
     );
-}
-
-#[test]
-fn untagged_records_count_only_where_an_earlier_release_has_written() {
-    let (disk, names) = (Disk::new(), ["keys/owner.toml", "data/owner.toml"]);
-    let logs = ["keys/round-1/votes-0", "data/round-1/commits"];
-    let run_earlier_release = |block_index, payload| {
-        for (name, log) in names.into_iter().zip(logs) {
-            remove_untagged_table(&disk, name);
-            write_untagged_block(&disk, log, block_index, payload);
-        }
-    };
-    let assert_records = |expected: &[&str]| {
-        let state = disk.open_round().state;
-        assert_eq!([state.votes, state.commits], [expected, expected]);
-    };
-    drop(disk.open_round());
-    run_earlier_release(0, b"a");
-    assert_records(&["a"]);
-    (logs.iter()).for_each(|log| write_untagged_block(&disk, log, 1, b"stale"));
-    assert_records(&["a"]);
-    run_earlier_release(1, b"b");
-    assert_records(&["a", "b"]);
-    // Neither the other directory's table nor a damaged one hides a record.
-    fs::copy(disk.get_path(names[0]), disk.get_path(names[1])).unwrap();
-    let text = fs::read_to_string(disk.get_path(names[0])).unwrap();
-    assert!(text.contains("= 4161"), "{text}");
-    fs::write(disk.get_path(names[0]), text.replace("= 4161", "= 4061")).unwrap();
-    assert_records(&["a", "b"]);
 }
 
 /// Returns a committee of round 1 whose first node has the succession key `secret`.

@@ -175,7 +175,6 @@ fn execute_items(
                 }
                 Some(VerifiedItem {
                     outcome,
-                    claimed_bid: None,
                     ciphertext: (kind == ItemKind::Bid).then_some(Digest(outcome.id.0)),
                 })
             };
