@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Answer, Digest, ItemId, Submission};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -45,6 +46,11 @@ async fn assert_reads_largest_body(nodes: &TestCommittee) {
     assert_eq!(code, ErrorCode::Malformed);
 }
 
+/// Only the budget may close a connection, however slow the machine is.
+fn limit_memory(api: &mut tally_node::ApiConfig) {
+    (api.max_buffered_bytes, api.client_timeout_ms) = (BUDGET, 3_600_000);
+}
+
 #[tokio::test]
 async fn upload_that_progresses_outlasts_the_timeout() {
     let nodes = start_first_node(|api| api.client_timeout_ms = 2_000);
@@ -60,7 +66,7 @@ async fn upload_that_progresses_outlasts_the_timeout() {
 
 #[tokio::test]
 async fn unfinished_uploads_give_way_to_a_new_request() {
-    let nodes = start_first_node(|api| api.max_buffered_bytes = BUDGET);
+    let nodes = start_first_node(limit_memory);
     let mut streams = Vec::new();
     for _ in 0..3 {
         let bytes = [create_post_header(2 << 20), vec![0; (2 << 20) - 1]].concat();
@@ -75,14 +81,11 @@ async fn unfinished_uploads_give_way_to_a_new_request() {
 
 #[tokio::test]
 async fn unread_responses_count_against_the_budget() {
-    let nodes = start_first_node(|api| api.max_buffered_bytes = BUDGET);
+    let nodes = start_first_node(limit_memory);
     let builder = create_http_client().http2_prior_knowledge();
     let http = builder.http2_initial_stream_window_size(1).build().unwrap();
-    let mut responses = Vec::new();
-    for _ in 0..600 {
-        let request = http.get(nodes.get_api_url(0, "/v1/status"));
-        responses.push(request.send().await.unwrap());
-    }
+    let requests = (0..600).map(|_| http.get(nodes.get_api_url(0, "/v1/status")).send());
+    let _responses = try_join_all(requests).await.unwrap();
     wait_for_buffered_bytes(&nodes, |count| count > BUDGET / 2).await;
     assert_reads_largest_body(&nodes).await;
     assert_eq!(get_metric(&nodes, BYTE_EVICTIONS).await, 1);
