@@ -104,6 +104,10 @@ pub struct ApiConfig {
     pub tls_key: Option<PathBuf>,
     /// Allows cleartext on an address other than loopback, for a proxy that terminates TLS.
     pub is_behind_proxy: bool,
+    /// Whether an address other than this machine's or a proxy's has limits of its own. A load test turns
+    /// this off, since a generator's thousands of clients share one address.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub has_address_limits: bool,
     /// The number of open connections.
     pub max_connections: usize,
     /// The number of open connections from one address, unless it is this machine or a proxy.
@@ -123,6 +127,7 @@ impl Default for ApiConfig {
             tls_certificate: None,
             tls_key: None,
             is_behind_proxy: false,
+            has_address_limits: true,
             max_connections: 32_768,
             max_connections_per_address: 4096,
             max_buffered_bytes: 256 << 20,

@@ -283,8 +283,10 @@ fn create_config(
     config.peer_addresses = node.peer_overrides.clone();
     config.api.tls_certificate = uses_tls.then(|| TLS_CERTIFICATE_FILE_NAME.into());
     config.api.tls_key = uses_tls.then(|| TLS_KEY_FILE_NAME.into());
-    // This allows cleartext, and lifts the per-address limits for a generator's thousands of clients.
-    config.api.is_behind_proxy = !node.api_listen.ip().is_loopback();
+    let is_remote = !node.api_listen.ip().is_loopback();
+    // This allows cleartext.
+    config.api.is_behind_proxy = is_remote && !uses_tls;
+    config.api.has_address_limits = !is_remote;
     if index == 0 {
         let describe_machine = |(index, process): (usize, &Process)| MachineConfig {
             public_key: process.key.public_key(),

@@ -94,7 +94,6 @@ pub(crate) struct Api {
     pub shards: Arc<Shards>,
     /// The control log. On a further machine, it has only `storage`.
     main_slot: Arc<Slot>,
-    /// Whether a proxy terminates TLS. One that only forwards TCP does not change the requests.
     is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
     /// A permit for each download of an archive that reads ahead.
@@ -136,7 +135,7 @@ impl Api {
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             fast_downloads: Arc::new(Semaphore::new(archive::MAX_FAST_DOWNLOADS)),
-            is_behind_proxy: config.is_behind_proxy && config.tls_key.is_none(),
+            is_behind_proxy: config.is_behind_proxy,
             leases: Arc::default(),
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),

@@ -139,6 +139,7 @@ impl Server {
     fn admit_connection(&self, address: IpAddr) -> Option<(Arc<Connection>, Eviction)> {
         let (address, source) = (address.to_canonical(), get_source_address(address));
         let is_trusted = self.config.is_behind_proxy
+            || !self.config.has_address_limits
             || address == Ipv4Addr::LOCALHOST
             || address == Ipv6Addr::LOCALHOST;
         let (id, eviction) = self

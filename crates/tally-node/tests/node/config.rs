@@ -27,7 +27,7 @@ fn sample_shows_every_setting_with_its_default() {
         .map(uncomment)
         .collect::<Vec<_>>()
         .join("\n");
-    let expected = NodeConfig {
+    let mut expected = NodeConfig {
         worker_count: Some(8),
         arithmetic_backend: Some("portable".to_owned()),
         network_thread_count: Some(4),
@@ -47,6 +47,7 @@ fn sample_shows_every_setting_with_its_default() {
         peer_addresses: [(3, "node-3.internal:7400".to_owned())].into(),
         ..toml::from_str(SAMPLE_CONFIG).unwrap()
     };
+    expected.api.has_address_limits = false;
     let expected_text = expected.to_toml().unwrap();
     assert_eq!(
         text.parse::<toml::Table>(),
