@@ -12,6 +12,7 @@ import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean
 
@@ -57,7 +58,7 @@ def read_paths(log_path: Path) -> Iterator[BidPath]:
         available_at = events.get(("available", batch), (ordered_at,))[0]
         times = (admitted_at, published_at, available_at, ordered_at, executed_at, certified_at)
         path = BidPath(
-            step_durations=tuple(end - start for start, end in zip(times, times[1:], strict=False)),
+            step_durations=tuple(end - start for start, end in pairwise(times)),
             was_offered=offer_count != "0",
             was_imported=execution["is_verified"] == "false",
             has_view_change=block["view"] != "0",

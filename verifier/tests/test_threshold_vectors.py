@@ -5,6 +5,7 @@ import pytest
 from tally_verifier.crypto import decryption, dkg
 from tally_verifier.crypto.bids import Ciphertext
 from tally_verifier.crypto.layout import Layout
+from tally_verifier.crypto.plaintext_check import _parse_report
 from tally_verifier.crypto.ristretto import GENERATOR, FieldReader
 from tally_verifier.crypto.transcript import Transcript
 from tally_verifier.errors import InvalidProofError, InvalidValueError, MalformedError
@@ -155,3 +156,12 @@ def test_repair():
             assert reader.read_points(secret_count) == [mask * GENERATOR for mask in masks]
     repaired_share = map(sum, zip(*summands, strict=True))
     assert format_scalars(repaired_share) == format_scalars(read_key_share(node))
+
+
+def test_wide_element_is_valid_only_beyond_64_bits():
+    def encode_report(value):
+        return (1).to_bytes(4, "little") + b"\0\0\2" + value.to_bytes(16, "little")
+
+    assert _parse_report(encode_report(2**64), 1) == [2**64 * GENERATOR]
+    with pytest.raises(InvalidValueError, match="below 2"):
+        _parse_report(encode_report(2**64 - 1), 1)

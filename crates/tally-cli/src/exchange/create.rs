@@ -327,6 +327,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "award_rule": manifest.award_rule,
         "bidder_list": manifest.bidder_list,
         "min_bids": manifest.min_bids,
+        "bid_size": manifest.get_layout()?.bid_size(),
         "detail_names": manifest.detail_names,
         "lane_count": manifest.lanes.len(),
         "carrier_count": manifest.carriers.len(),

@@ -1,6 +1,7 @@
 //! One log's replica thread: it drains the inbox, polls once, and dispatches the actions. The control log
 //! and each shard's slot have one.
 
+mod recent_batches;
 mod rounds;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tally_replica::{
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use self::recent_batches::RecentBatches;
 pub(crate) use self::rounds::run_machine;
 use crate::admin::ShardStatus;
 use crate::authenticator::Authenticator;
@@ -214,6 +216,7 @@ impl Host {
         let mut next_status = Duration::ZERO;
         let mut inputs = Vec::new();
         let mut prefault = PrefaultSchedule::default();
+        let mut recent_batches = RecentBatches::default();
         let mut flushes = FlushSchedule::default();
         let mut succession = SuccessionProgress::default();
         let (mut timeout, mut was_stalled, mut was_overdue) = (Duration::ZERO, false, false);
@@ -244,7 +247,10 @@ impl Host {
             if std::mem::replace(&mut was_overdue, is_overdue) != is_overdue {
                 (current.replica).handle_event(start, Event::ReadsStalled(is_overdue));
             }
-            let actions = current.replica.poll_actions(get_now());
+            let mut actions = current.replica.poll_actions(get_now());
+            for action in &mut actions {
+                recent_batches.rewrite_action(current.batches.round, action);
+            }
             self.prepare_admission(&current.replica, &mut prefault, start)?;
             *self.log.inventory.pending_close.lock() = current.replica.get_pending_close();
             *self.log.inventory.round_trip.lock() = current.replica.get_quorum_round_trip();
