@@ -88,7 +88,7 @@ pub use record::{
 pub use record_query::RecordQuery;
 pub use result::{
     ClosedSet, LANES_PER_CHUNK, LaneResult, LaneStatus, MAX_CHUNKS, PublishedResult, ResultError,
-    ResultSummary,
+    ResultSummary, get_chunk_size,
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
 pub use round_status::{RoundStatus, StatusCertificate};

@@ -12,13 +12,24 @@ use tally_crypto::threshold::EncodedTotal;
 use crate::encoding::hash;
 use crate::{
     Certificate, CertificateError, Digest, Format, LaneIndex, LaneSet, LaneSummaries, LaneSummary,
-    Manifest, ResultOverview, RoundEvents, RoundId, Statement, VerifiedRound,
+    Manifest, NodeSet, ResultOverview, RoundEvents, RoundId, Statement, VerifiedRound,
 };
 
-/// The number of lanes that one record of decryption shares covers.
+/// The most lanes that one record of decryption shares covers.
 pub const LANES_PER_CHUNK: usize = 128;
 /// The most chunks of a closed set.
-pub const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK);
+pub const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK) + NodeSet::CAPACITY;
+
+/// Returns the size of every chunk but the last, if `lane_count` lanes are decrypted (protocol.md 9.2). The
+/// result waits for the node that combines the most lanes, so all get the same number of chunks.
+pub fn get_chunk_size(format: Format, node_count: usize, lane_count: usize) -> usize {
+    match lane_count.div_ceil(LANES_PER_CHUNK * node_count) {
+        chunks_per_node @ 2.. if format >= Format::V5 => {
+            lane_count.div_ceil(chunks_per_node * node_count)
+        }
+        _ => LANES_PER_CHUNK,
+    }
+}
 
 /// The bids that a round counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +40,7 @@ pub struct ClosedSet {
     pub lanes: Vec<LaneSet>,
     /// The lanes that are never decrypted, whatever their number of bids.
     pub withdrawn_lanes: BTreeSet<LaneIndex>,
-    /// The other lanes with at least `min_bids` bids, in order, in chunks of [`LANES_PER_CHUNK`]. There
+    /// The other lanes with at least `min_bids` bids, in order, in chunks of [`get_chunk_size`]. There
     /// is one empty chunk if no lane qualifies, since each chunk also carries the public seed.
     pub chunks: Vec<Vec<LaneIndex>>,
     /// The round's version, which selects how lane results are hashed.
@@ -50,8 +61,9 @@ impl ClosedSet {
             .map(|(index, _)| index)
             .filter(|index| !withdrawn_lanes.contains(index))
             .collect();
+        let (format, node_count) = (round.manifest().format, round.committee().node_count());
         let mut chunks: Vec<_> = decrypted_lanes
-            .chunks(LANES_PER_CHUNK)
+            .chunks(get_chunk_size(format, node_count, decrypted_lanes.len()))
             .map(Vec::from)
             .collect();
         if chunks.is_empty() {
@@ -66,7 +78,7 @@ impl ClosedSet {
             lanes,
             withdrawn_lanes,
             chunks,
-            format: round.manifest().format,
+            format,
         }
     }
 
@@ -315,5 +327,28 @@ impl PublishedResult {
             return Err(ResultError::Mismatch("lane results"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_are_balanced_once_they_outnumber_the_nodes() {
+        let sizes =
+            [0, 2_688, 2_689, 3_000, 30_000].map(|count| get_chunk_size(Format::V5, 21, count));
+        assert_eq!(sizes, [128, 128, 65, 72, 120]);
+        assert_eq!(get_chunk_size(Format::V4, 21, 3_000), 128);
+        for node_count in 1..=NodeSet::CAPACITY {
+            for lane_count in 0..=Manifest::MAX_LANES {
+                let size = get_chunk_size(Format::V5, node_count, lane_count);
+                let max_count = lane_count
+                    .div_ceil(LANES_PER_CHUNK)
+                    .next_multiple_of(node_count);
+                assert!(size <= LANES_PER_CHUNK && lane_count.div_ceil(size) <= max_count);
+                assert!(lane_count.div_ceil(size) <= MAX_CHUNKS);
+            }
+        }
     }
 }

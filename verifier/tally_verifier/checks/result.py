@@ -1,6 +1,7 @@
 """Shares, curves, prices and the result's certificate (archive.md 5)."""
 
 import itertools
+import math
 
 from ..crypto.bids import Ciphertext
 from ..crypto.decryption import ShareSet, Total, decrypt_totals, derive_seed, verify_share_set
@@ -24,7 +25,7 @@ from ..round import VerifiedRound
 from .bids import CountedBids
 from .records import select_records
 
-CHUNK_SIZE = 128
+MAX_CHUNK_SIZE = 128
 
 
 def check_result(
@@ -48,7 +49,10 @@ def check_result(
     lanes = [lane for lane, each in enumerate(counted.lane_sets) if each.bid_count >= min_bids]
     lanes = [lane for lane in lanes if lane not in withdrawn_lanes]
     totals = [counted.totals[lane] for lane in lanes]
-    chunks = [totals[i : i + CHUNK_SIZE] for i in range(0, max(len(lanes), 1), CHUNK_SIZE)]
+    size = MAX_CHUNK_SIZE
+    if isinstance(round_.manifest, ManifestV5):
+        size = compute_chunk_size(len(lanes), len(round_.committee.node_keys))
+    chunks = [totals[i : i + size] for i in range(0, max(len(lanes), 1), size)]
     decrypt = _decrypt_chunks if has_lane_shares(share_records) else _verify_plaintext_check
     seed = result.certificate.statement.seed
     elements = decrypt(round_, key_set, closed_set, chunks, share_records, seed)
@@ -59,6 +63,12 @@ def check_result(
             _verify_lane_result(round_, lane, lane_result, plaintexts.get(lane))
     with attribute_errors("5.6", "result"):
         verify_published_result(round_, result)
+
+
+def compute_chunk_size(lane_count: int, node_count: int) -> int:
+    """protocol.md 9.2, from version 5 on."""
+    chunk_count = node_count * math.ceil(lane_count / (MAX_CHUNK_SIZE * node_count))
+    return math.ceil(lane_count / chunk_count) if chunk_count > node_count else MAX_CHUNK_SIZE
 
 
 def has_lane_shares(share_records: list[SignedRecord]) -> bool:

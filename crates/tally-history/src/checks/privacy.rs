@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use tally_protocol::LANES_PER_CHUNK;
+use tally_protocol::get_chunk_size;
 
 use super::log::{find_close_height, find_closing_seal};
 use super::{Check, Run};
@@ -90,6 +90,11 @@ pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
         .filter(|(index, steps)| steps.len() >= min_bids && !is_withdrawn(*index))
         .count();
     let threshold = run.committee.threshold();
+    let chunk_size = get_chunk_size(
+        run.history.manifest.format,
+        run.committee.node_count(),
+        open_lane_count,
+    );
     let mut quorums = archive.shares.clone();
     for (record, summary) in list_shares(run).filter(|_| archive.has_plaintext_check) {
         let quorum = quorums.entry(summary.chunk).or_default();
@@ -104,8 +109,8 @@ pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
             fingerprint,
         } = summary;
         let expected = open_lane_count
-            .saturating_sub(chunk as usize * LANES_PER_CHUNK)
-            .min(LANES_PER_CHUNK);
+            .saturating_sub(chunk as usize * chunk_size)
+            .min(chunk_size);
         let is_same_set = fingerprint.is_some()
             && quorums.get(&chunk).is_some_and(|quorum| {
                 archive.has_plaintext_check && quorum.len() < threshold

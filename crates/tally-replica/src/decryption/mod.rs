@@ -151,7 +151,10 @@ impl Decryption {
             // A peer can fill only as much memory as its sets of the largest closed set take.
             Message::ChunkShares { chunk, shares }
                 if let Some(round) = round.filter(|_| self.seed.is_none())
-                    && chunk as usize <= round.manifest().lanes.len() / LANES_PER_CHUNK
+                    && (chunk as usize)
+                        < (round.manifest().lanes.len().div_ceil(LANES_PER_CHUNK))
+                            .max(1)
+                            .next_multiple_of(round.committee().node_count())
                     && shares.len()
                         <= get_share_set_size(LANES_PER_CHUNK, round.layout().element_count()) =>
             {

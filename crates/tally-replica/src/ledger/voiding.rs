@@ -15,10 +15,9 @@ pub(crate) struct Combiners {
 }
 
 impl Combiners {
-    /// Returns the primaries of `chunk_count` chunks. Up to two chunks each, more primaries would add only
-    /// the risk of a slow one.
+    /// Returns the primaries of `chunk_count` chunks. The others join only if the first would have several each.
     pub fn select_primaries(self, chunk_count: usize) -> NodeSet {
-        match chunk_count <= 2 * self.first.len() {
+        match chunk_count <= self.first.len() {
             true => self.first,
             false => self.all,
         }
@@ -110,7 +109,7 @@ mod tests {
                 let position = (0, BatchId { kind, digest });
                 voiding.add_holder(&committee, NodeId(node), position, node > open_count);
             }
-            let counts = [28, 29].map(|count| voiding.combiners.select_primaries(count).len());
+            let counts = [14, 15].map(|count| voiding.combiners.select_primaries(count).len());
             assert_eq!(counts, [14, expected_count]);
         }
     }

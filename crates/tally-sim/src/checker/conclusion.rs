@@ -10,7 +10,7 @@ use tally_crypto::threshold::{
 use tally_history::LaneBounds;
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, Digest, ItemId, ItemKind,
-    LANES_PER_CHUNK, LaneIndex, PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
+    LaneIndex, PublishedResult, RoundId, VerifiedRound, get_chunk_size, get_dkg_parameters,
 };
 
 use super::{Checker, ItemFacts, RoundRecord, require};
@@ -20,8 +20,17 @@ use crate::topology::Hosts;
 use crate::{Promise, Report, Violation};
 
 /// Returns those of the decrypted lanes' `totals` that one record of shares covers.
-pub(crate) fn select_chunk(totals: &[EncodedTotal], chunk: u32) -> &[EncodedTotal] {
-    (totals.chunks(LANES_PER_CHUNK).nth(chunk as usize)).unwrap_or_default()
+pub(crate) fn select_chunk<'a>(
+    round: &VerifiedRound,
+    totals: &'a [EncodedTotal],
+    chunk: u32,
+) -> &'a [EncodedTotal] {
+    let size = get_chunk_size(
+        round.manifest().format,
+        round.committee().node_count(),
+        totals.len(),
+    );
+    (totals.chunks(size).nth(chunk as usize)).unwrap_or_default()
 }
 
 impl RoundRecord {
@@ -116,7 +125,7 @@ impl RoundRecord {
             let outcome = verify_decryption_shares(
                 &keys,
                 &set.get_share_context(*chunk),
-                select_chunk(&totals, *chunk),
+                select_chunk(round, &totals, *chunk),
                 node.0,
                 shares,
             );

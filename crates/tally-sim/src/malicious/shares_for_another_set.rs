@@ -58,7 +58,7 @@ fn forge_shares(context: &mut Context) -> Option<RecordBody> {
         &keys,
         &key_share,
         &share_context,
-        select_chunk(&record.compute_totals(&round, 1), 0),
+        select_chunk(&round, &record.compute_totals(&round, 1), 0),
         context.random,
     );
     Some(RecordBody::Shares { chunk: 0, shares })

@@ -38,6 +38,16 @@ fn each_chunk_has_one_combiner() {
     assert_eq!(report.checked_archive_count, 0);
 }
 
+/// The lanes would fill five chunks, and one of the four nodes would combine two.
+#[test]
+fn every_node_combines_equally_many_chunks() {
+    let mut scenario = create_scenario(1, 4, 3);
+    scenario.rounds[0].lane_count = 1_024;
+    let report = run_to_result(&scenario);
+    assert_eq!(count_jobs(&report, "create_shares"), 4 * 8, "{report:?}");
+    assert_eq!(count_jobs(&report, "decrypt_totals"), (1 + 4) * 8);
+}
+
 /// The node starts when every record is replicated, and could decrypt every chunk itself.
 #[test]
 fn late_node_takes_the_result_from_the_check() {
