@@ -34,8 +34,8 @@ const PREVIEW_LANE_COUNT: usize = 20;
 const MAX_MANIFEST_SIZE: usize = SignedProposal::MAX_SIZE - (1 + 8 + 1 + 64);
 /// A notice shares an upload or a peer's reply with others, and neither may exceed the size of a proposal.
 const MAX_NOTICE_SIZE: usize = SignedProposal::MAX_SIZE - Notice::MAX_UPLOAD_SIZE;
-/// So many carriers send about 12,000 bids a second before a close, which one log sustains.
-const CARRIERS_PER_SHARD: usize = 100_000;
+/// So many carriers send about 12,000 bids a second before a close, which one machine sustains.
+const MAX_UNSHARDED_CARRIERS: usize = 100_000;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Propose the next round, and wait until it takes bids
@@ -100,22 +100,12 @@ pub struct Arguments {
     #[arg(long, value_name = "MILLISECONDS", default_value_t = Manifest::DEFAULT_GRACE_MS)]
     grace_ms: u32,
     /// The number of logs among which the carriers are divided, so that a firm can use more cores or
-    /// machines for one round [default: 1 for up to 100,000 active carriers. Above that, one for each
-    /// machine of a firm, or with one machine and in a dry run, one for each 100,000].
+    /// machines for one round [default: 1 for up to 100,000 active carriers and in a dry run, and
+    /// otherwise one for each machine of a firm].
     #[arg(long, value_name = "COUNT", value_parser = parse_shard_count)]
     shards: Option<NonZeroU8>,
     #[command(flatten)]
     proposal: ProposalArguments,
-}
-
-/// Every log has a fixed cost, and machines with unequal numbers of shards waste the others' capacity.
-fn choose_shard_count(carrier_count: usize, machine_count: usize) -> NonZeroU8 {
-    let count = match carrier_count.div_ceil(CARRIERS_PER_SHARD) {
-        2.. if machine_count > 1 => machine_count,
-        count => count,
-    };
-    let count = count.min(Manifest::MAX_SHARDS.into());
-    NonZeroU8::new(count as u8).unwrap_or(NonZeroU8::MIN)
 }
 
 pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
@@ -193,7 +183,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         step_count,
         award_rule: arguments.award_rule,
         bidder_list: arguments.bidder_list,
-        shard_count: (arguments.shards).unwrap_or_else(|| choose_shard_count(carrier_count, 1)),
+        shard_count: arguments.shards.unwrap_or(NonZeroU8::MIN),
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::from_iter(carriers),
@@ -356,18 +346,18 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             status = client.get_current_round().await.unwrap_or(status);
         }
         let round = status.round;
-        if manifest.shard_count.get() > 1 {
+        if manifest.shard_count.get() > 1 || manifest.carriers.len() > MAX_UNSHARDED_CARRIERS {
             let placements = client.download_placements().await?;
-            let machine_count = placements.count_machines(client.committee()).get().into();
-            if machine_count > 1 && placements != Placements::from_hints(client.committee()) {
+            let machine_count = placements.count_machines(client.committee());
+            if machine_count.get() > 1 && placements != Placements::from_hints(client.committee()) {
                 output.print_message(
                     "Warning: --committee lacks the firms' current machines, so new carriers may \
                      load the coordinators. Run `tally committee update`, and publish the file and \
                      the page again.",
                 );
             }
-            manifest.shard_count = (arguments.shards)
-                .unwrap_or_else(|| choose_shard_count(manifest.carriers.len(), machine_count));
+            // One log sustains more than one machine verifies, and every further log has a fixed cost.
+            manifest.shard_count = arguments.shards.unwrap_or(machine_count);
             value["shard_count"] = json!(manifest.shard_count);
             terms = format_terms(&manifest, manifest.close_time, suspended_count);
         }
@@ -450,16 +440,4 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         });
         Ok(report.exit_status())
     })
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn default_shard_count_follows_the_roster_and_the_machines() {
-        let carrier_counts = [5, 40_000, 100_000, 150_000, 400_000, 500_000];
-        for (machine_count, expected) in [(1, [1, 1, 1, 2, 4, 5]), (3, [1, 1, 1, 3, 3, 3])] {
-            let choose = |count| super::choose_shard_count(count, machine_count).get();
-            assert_eq!(carrier_counts.map(choose), expected);
-        }
-    }
 }

@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
 use tally_protocol::RoundStatus;
-use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
+use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
 use tokio::sync::{Notify, watch};
 
 use super::Api;
@@ -25,6 +25,9 @@ use crate::metrics::Metrics;
 const MAX_AGE: Duration = Duration::from_millis(25);
 /// How often the state is compared while clients wait for it to change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a poll for a certificate waits for the result instead of reporting that decryption has begun.
+/// That report would cost a response for every page while the node decrypts.
+const DECRYPTION_REPORT_DELAY: Duration = Duration::from_secs(5);
 const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "via", "x-forwarded-for"];
 
 struct Snapshot {
@@ -73,12 +76,44 @@ impl Snapshot {
     }
 }
 
+/// The text by which a long poll names a status.
+#[derive(Clone, Default, PartialEq)]
+struct Tag {
+    text: String,
+    /// That of the previous status, if a poll with it waits for the next one.
+    deferred_text: Option<String>,
+}
+
+impl Tag {
+    fn from_certified(status: RoundStatus) -> Self {
+        let closing = RoundStatus {
+            phase: Phase::Closing,
+            ..status
+        };
+        Self {
+            text: status.get_certified_tag(),
+            deferred_text: (status.phase == Phase::Decrypting).then(|| closing.get_certified_tag()),
+        }
+    }
+}
+
+/// Returns when a poll with the tag `since` is to be answered.
+async fn wait_for_change(mut tags: watch::Receiver<Option<Tag>>, since: &String) {
+    let is_changed = |tag: &Option<Tag>| tag.as_ref().is_some_and(|tag| tag.text != *since);
+    drop(tags.wait_for(is_changed).await);
+    let is_due = |tag: &Option<Tag>| {
+        tag.as_ref()
+            .is_none_or(|tag| tag.deferred_text.as_ref() != Some(since))
+    };
+    drop(tokio::time::timeout(DECRYPTION_REPORT_DELAY, tags.wait_for(is_due)).await);
+}
+
 #[derive(Default)]
 pub(super) struct StatusCache {
     snapshot: watch::Sender<Option<Arc<Snapshot>>>,
     is_outdated: Notify,
     /// The tags of the latest snapshot's status, and of the latest certified one.
-    tags: [watch::Sender<Option<String>>; 2],
+    tags: [watch::Sender<Option<Tag>>; 2],
 }
 
 impl Api {
@@ -164,10 +199,11 @@ impl Api {
             let certified = status
                 .get_certificate()
                 .and_then(|signed| signed.get_status());
-            let tags = [
-                Some(RoundStatus::from(status).get_tag()),
-                certified.map(RoundStatus::get_certified_tag),
-            ];
+            let own = Tag {
+                text: RoundStatus::from(status).get_tag(),
+                ..Tag::default()
+            };
+            let tags = [Some(own), certified.map(Tag::from_certified)];
             for (sender, tag) in cache.tags.iter().zip(tags) {
                 if tag.is_some() {
                     sender.send_if_modified(|latest| std::mem::replace(latest, tag) != *latest);
@@ -209,9 +245,8 @@ pub(super) async fn get_status(
         .zip([poll.since, poll.certified_since]);
     if let Some((tags, since)) = conditions.find_map(|(tags, since)| Some((tags, since?))) {
         api.get_snapshot().await?;
-        let (mut tags, wait) = (tags.subscribe(), get_max_wait(wait)?);
-        let change = tags.wait_for(|tag| tag.as_ref().is_some_and(|tag| *tag != since));
-        drop(tokio::time::timeout(wait, change).await);
+        let change = wait_for_change(tags.subscribe(), &since);
+        _ = tokio::time::timeout(get_max_wait(wait)?, change).await;
     }
     // A proxy that terminates HTTP connects with HTTP/1.1, or adds one of these headers.
     let is_direct = !api.is_behind_proxy
@@ -225,4 +260,48 @@ pub(super) async fn get_status(
     let mut response = (headers, body).into_response();
     describe_encoding(&mut response, is_gzip);
     Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::{Digest, RoundId};
+
+    use super::*;
+
+    fn create_tag(phase: Phase) -> Tag {
+        Tag::from_certified(RoundStatus {
+            round: RoundId(1),
+            phase,
+            close_time: None,
+            is_held: false,
+            claim_deadline: None,
+            withdrawn_lane_count: 0,
+            withdrawn_lanes_digest: Digest([0; 32]),
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn poll_from_the_close_skips_a_short_decryption() {
+        // The set closes after 1 s.
+        let cases = [
+            (Phase::Bidding, 3, 0),
+            (Phase::Closing, 3, 3),
+            (Phase::Closing, 9, 6),
+        ];
+        for (known, result_time_s, expected_s) in cases {
+            let tags = watch::Sender::new(Some(create_tag(Phase::Closing)));
+            let (start, since) = (tokio::time::Instant::now(), create_tag(known).text);
+            let poll = async {
+                wait_for_change(tags.subscribe(), &since).await;
+                start.elapsed().as_secs()
+            };
+            let run_round = async {
+                for (time_s, phase) in [(1, Phase::Decrypting), (result_time_s, Phase::Claiming)] {
+                    tokio::time::sleep_until(start + Duration::from_secs(time_s)).await;
+                    tags.send_replace(Some(create_tag(phase)));
+                }
+            };
+            assert_eq!(tokio::join!(poll, run_round).0, expected_s);
+        }
+    }
 }

@@ -93,3 +93,17 @@ fn invalid_placement_is_not_signed() {
         assert!(error.to_string().contains(expected), "{error}");
     }
 }
+
+#[test]
+fn machine_count_is_the_median_firms_and_each_placement_changes_the_version() {
+    let (committee, mut placements) = (create_committee(5, 4), Placements::default());
+    for (node, sequence, machine_count, expected) in
+        [(1, 1, 7, 1), (2, 1, 3, 1), (3, 1, 2, 3), (3, 2, 5, 4)]
+    {
+        let previous = placements.get_version();
+        let signed = sign_placement(node, create_placement(sequence, machine_count));
+        assert_eq!(placements.insert(&committee, signed), Ok(true));
+        assert_eq!(placements.count_machines(&committee).get(), expected);
+        assert_ne!(placements.get_version(), previous);
+    }
+}
