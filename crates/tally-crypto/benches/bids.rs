@@ -61,6 +61,15 @@ mod prove {
         encrypt_bids(&key, BATCH_SIZE);
         bencher.bench(|| encrypt_bids(&key, 1));
     }
+
+    #[divan::bench(sample_count = 10)]
+    fn recovery_of_a_hundred_bids(bencher: Bencher) {
+        let (key, root) = (create_key(3), tally_crypto::RootSecret::from_seed(&[1; 32]));
+        let encrypt = |step| bid::encrypt_bid(&key, &root, &CONTEXT, Some(step), &mut create_rng());
+        let bids = Vec::from_iter((0..100).flat_map(encrypt));
+        let recover = |(bid, _): &(Vec<u8>, _)| bid::recover_bid_secret(&key, &root, &CONTEXT, bid);
+        bencher.bench(|| bids.iter().filter_map(recover).count());
+    }
 }
 
 mod verify {

@@ -42,6 +42,7 @@ fn main() -> ExitCode {
             multiply(&secret);
             black_box(table.encode_doubled_products(&[secret.0; 2]));
             black_box(table.encode_doubled_combinations(&[&[secret.0; 2], &[secret.0]]));
+            black_box(BaseTable::new(&points.slice(0..1)).encode_doubled_products(&[secret.0; 9]));
             println!("{backend}: ran with undefined secrets");
             continue;
         }

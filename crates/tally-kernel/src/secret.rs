@@ -1,7 +1,8 @@
 //! Constant-time multiplication of public points by secret scalars.
 //!
-//! Each lane holds one point. A scalar has 64 signed digits of 4 bits. The table has the multiples
-//! 1 to 8 for every fourth digit, so a product takes 64 additions and 12 doublings.
+//! Each lane holds one point, or with a single point one secret. A scalar has 64 signed digits of 4
+//! bits. The table has the multiples 1 to 8 for every fourth digit, so a product takes 64 additions
+//! and 12 doublings.
 //!
 //! No branch or address depends on a secret: a digit selects its multiple by reading all eight.
 //! `examples/constant_time.rs` checks that on the compiled code. The heap buffers and the
@@ -162,8 +163,13 @@ impl<C: Cpu> Multiplier for Table<C> {
         addend: Option<&SecretAddend<'_>>,
     ) -> Vec<PointBytes> {
         let mut encodings = vec![[0; 32]; self.base_count * secrets.len()];
+        // A single base fills every lane of its block.
+        let secret_blocks: Vec<Indices> = match self.base_count {
+            1 => list_blocks::<C>(secrets.len()).collect(),
+            _ => Vec::from_iter((0..secrets.len()).map(|index| [index; MAX_LANE_COUNT])),
+        };
         let tasks: Vec<_> = (self.blocks.iter())
-            .flat_map(|block| (0..secrets.len()).map(move |secret_index| (block, secret_index)))
+            .flat_map(|block| secret_blocks.iter().map(move |indices| (block, indices)))
             .collect();
         // These never grow, so no copy escapes the wiping.
         let capacity = tasks.len().min(INVERSION_BATCH_SIZE);
@@ -173,9 +179,11 @@ impl<C: Cpu> Multiplier for Table<C> {
             #[inline(always)]
             || {
                 for tasks in tasks.chunks(INVERSION_BATCH_SIZE) {
-                    for &((indices, windows), secret_index) in tasks {
-                        let digits =
-                            [Row([add_digit_bias(&secrets[secret_index])]); MAX_LANE_COUNT];
+                    for &((indices, windows), secret_indices) in tasks {
+                        let digits = match self.base_count {
+                            1 => secret_indices.map(|index| Row([add_digit_bias(&secrets[index])])),
+                            _ => [Row([add_digit_bias(&secrets[secret_indices[0]])]); MAX_LANE_COUNT],
+                        };
                         let mut product = multiply_block(self.cpu, windows, &digits);
                         if let Some(addend) = addend {
                             product = add_secret_term(self.cpu, &product, indices, addend);
@@ -185,10 +193,10 @@ impl<C: Cpu> Multiplier for Table<C> {
                         doubles.push(double);
                     }
                     invert_with_buffer(self.cpu, &mut inverses, &mut prefixes);
-                    for (offset, &((indices, _), secret_index)) in tasks.iter().enumerate() {
+                    for (offset, &((indices, _), secret_indices)) in tasks.iter().enumerate() {
                         let rows = doubles[offset].encode(inverses[offset]).to_rows();
                         for lane in 0..C::LANE_COUNT {
-                            encodings[indices[lane] * secrets.len() + secret_index] =
+                            encodings[indices[lane] * secrets.len() + secret_indices[lane]] =
                                 write_words(rows[lane].0[0]);
                         }
                     }

@@ -23,6 +23,7 @@ mod one_of_many;
 mod randomness;
 mod residuals;
 mod statement;
+mod tables;
 mod total;
 
 mod verify;

@@ -246,7 +246,7 @@ impl State {
         let bases = indices.iter().map(|&index| self.expected[index]);
         let encode_double = |point: RistrettoPoint| (point + point).compress().0;
         let byte_count = input.read_below(64).min(32);
-        let secrets: Vec<_> = (0..input.read_below(3))
+        let secrets: Vec<_> = (0..input.read_below(if base_count == 1 { 20 } else { 3 }))
             .map(|_| input.read_scalar(byte_count))
             .collect();
         let expected: Vec<_> = (bases.clone())

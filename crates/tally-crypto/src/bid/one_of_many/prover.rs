@@ -1,13 +1,25 @@
 //! The prover (section 5.2). No branch or memory address depends on the witness.
 
+use std::sync::LazyLock;
+
+use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::{Identity, MultiscalarMul};
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_core::CryptoRng;
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::{MAX_DIGIT_COUNT, Shape, derive_challenge};
+use super::{GENERATORS, MAX_DIGIT_COUNT, Shape, derive_challenge};
+use crate::PointBytes;
+use crate::bid::tables::{BASE_TABLE, GeneratorTable};
 use crate::transcript::Transcript;
+
+/// The tables of all generators, and of `G` and every `V_b`.
+static TABLES: LazyLock<[GeneratorTable; 2]> = LazyLock::new(|| {
+    let linear_generators = Vec::from_iter(GENERATORS.iter().step_by(2).copied());
+    [&GENERATORS, &linear_generators].map(|generators| GeneratorTable::new(generators))
+});
 
 /// The index of the encrypted value, and the ciphertext's `r`.
 pub(in crate::bid) struct Witness<'a> {
@@ -48,12 +60,14 @@ pub(in crate::bid) fn append_proof(
     let nonces: Zeroizing<Vec<Scalar>> =
         Zeroizing::new(digits.iter().map(|_| Scalar::random(rng)).collect());
 
-    let mut points = commit_digits(shape, &digits, &blindings).to_vec();
-    points.extend(nonces.iter().map(RistrettoPoint::mul_base));
-    let coefficients = nonces.iter().zip(polynomial.iter());
-    points.extend(coefficients.map(|(nonce, term)| nonce * key + RistrettoPoint::mul_base(term)));
     let start = output.len();
-    output.extend(points.iter().flat_map(|point| point.compress().to_bytes()));
+    output.extend(commit_digits(shape, &digits, &blindings).as_flattened());
+    output.extend(BASE_TABLE.encode_products(&nonces).as_flattened());
+    for (nonce, term) in nonces.iter().zip(polynomial.iter()) {
+        let point =
+            RistrettoPoint::multiscalar_mul([nonce, term], [key, &RISTRETTO_BASEPOINT_POINT]);
+        output.extend(point.compress().as_bytes());
+    }
 
     let challenge = derive_challenge(&mut transcript, &output[start..]);
     // A digit's responses sum to the challenge, so the first is not transmitted.
@@ -101,7 +115,7 @@ fn commit_digits(
     shape: Shape,
     digits: &[Vec<MaskedBit>],
     blindings: &[Scalar; 2],
-) -> [RistrettoPoint; 2] {
+) -> [PointBytes; 2] {
     let generators = shape.generators();
     let mut constant_scalars = Zeroizing::new(Vec::with_capacity(generators.len()));
     let mut linear_scalars = Zeroizing::new(Vec::with_capacity(generators.len()));
@@ -117,10 +131,17 @@ fn commit_digits(
         linear_scalars.push(bit.select(&bit.mask, &-bit.mask));
         selected += bit.select(&RistrettoPoint::identity(), bit_generator);
     }
-    let linear_generators: Vec<_> = generators.iter().step_by(2).collect();
+    let [constant_table, linear_table] = &*TABLES;
+    let masked = Zeroizing::new(CompressedRistretto(
+        linear_table.encode_combination(&linear_scalars),
+    ));
+    let linear = selected
+        + masked
+            .decompress()
+            .expect("the kernel's encodings are canonical");
     [
-        RistrettoPoint::multiscalar_mul(constant_scalars.iter(), generators),
-        RistrettoPoint::multiscalar_mul(linear_scalars.iter(), linear_generators) + selected,
+        constant_table.encode_combination(&constant_scalars),
+        linear.compress().0,
     ]
 }
 

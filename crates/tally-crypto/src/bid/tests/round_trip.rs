@@ -210,9 +210,9 @@ fn encoded_addition_matches_verified_addition_and_subtraction_reverses_it() {
 
 #[test]
 fn root_secret_recovers_every_step_of_its_own_bids_only() {
-    let TestRound { key, mut rng, .. } = TestRound::new(8, 3, 5);
+    let TestRound { key, mut rng, .. } = TestRound::new(256, 3, 5);
     let [root, other_root] = [[1; 32], [2; 32]].map(|seed| RootSecret::from_seed(&seed));
-    for step in (0..8).map(Some).chain([None]) {
+    for step in (0..256).map(Some).chain([None]) {
         let (bid, secret) = encrypt_bid(&key, &root, &CONTEXT, step, &mut rng).unwrap();
         let recovered = recover_bid_secret(&key, &root, &CONTEXT, &bid).unwrap();
         assert_eq!(recovered.step(), step);
