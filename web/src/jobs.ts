@@ -14,6 +14,8 @@ interface ScriptUrlPolicy {
 
 /** Each worker holds its own copy of the round, so more would cost memory for little gain. */
 const MAX_WORKER_COUNT = 8;
+/** Each report of progress redraws the page. */
+const MAX_PROGRESS_COUNT = 100;
 
 function createWorkerUrl(): string {
   const url = URL.createObjectURL(new Blob([WORKER_SOURCE], { type: "text/javascript" }));
@@ -63,7 +65,8 @@ export class JobRunner {
       for (const [index, job] of queue) {
         outputs[index] = await callWorker(worker, job);
         completedCount++;
-        onProgress?.(completedCount / jobs.length);
+        if (completedCount % Math.ceil(jobs.length / MAX_PROGRESS_COUNT) === 0)
+          onProgress?.(completedCount / jobs.length);
       }
     };
     try {

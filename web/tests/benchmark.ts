@@ -1,5 +1,5 @@
-// Times the page against 21 local nodes: `npm run benchmark -- LANE_COUNT CARRIER_COUNT`.
-// Five carriers bid on every lane through the page, one after another, so each step has five samples.
+// Times the page against 21 local nodes: `npm run benchmark -- LANE_COUNT CARRIER_COUNT [BID_COUNT]`.
+// Five carriers bid on BID_COUNT lanes, by default all, one after another, so each step has five samples.
 
 import { randomBytes } from "node:crypto";
 
@@ -16,9 +16,11 @@ import {
 } from "./browser";
 import { Committee, createRosterRows } from "./committee";
 
-const [laneCount = 20, carrierCount = 20] = process.argv.slice(2).map(Number);
+const [laneCount = 20, carrierCount = 20, totalBidCount = laneCount] = process.argv.slice(2).map(Number);
 const BIDDER_COUNT = 5;
 const FIRST_BID_COUNT = 20;
+/** The curves of more lanes do not fit in a worksheet. */
+const MAX_WORKBOOK_LANE_COUNT = 4_095;
 
 /** Records the longest time for which the page cannot react to input. */
 const LONG_TASK_OBSERVER = `window.longestTaskMs = 0;
@@ -88,11 +90,13 @@ committee.writeFile(
   "roster.csv",
   `carrier_id,public_key\n${createRosterRows(carrierCount - BIDDER_COUNT)}`,
 );
-const pages: Page[] = [];
-for (const [index, key] of keys.entries()) {
-  const page = await openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
+const openBidder = () =>
+  openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
     await page.addInitScript(LONG_TASK_OBSERVER);
   });
+const pages: Page[] = [];
+for (const [index, key] of keys.entries()) {
+  const page = await openBidder();
   await uploadFile(page, "Import a key file", "secret.key", key);
   await choosePassphrase(page);
   await page.getByLabel("Your carrier ID").fill(`Bidder ${index}`);
@@ -140,7 +144,7 @@ for (const page of pages) {
     /Rounds up/,
   );
   await measureBids(page, FIRST_BID_COUNT, "20 bids");
-  if (laneCount > FIRST_BID_COUNT) await measureBids(page, laneCount, "all other lanes");
+  if (totalBidCount > FIRST_BID_COUNT) await measureBids(page, totalBidCount, "all other lanes");
   await page.getByRole("progressbar").waitFor({ state: "hidden" });
   await page.goto("about:blank");
 }
@@ -167,7 +171,8 @@ for (const page of pages) {
     /would haul/,
   );
   await clickButton(page, "Close");
-  for (const name of ["results as xlsx", "curves as csv", "curves as xlsx"]) {
+  const names = ["results as xlsx", "curves as csv", "curves as xlsx"];
+  for (const name of names.slice(0, laneCount > MAX_WORKBOOK_LANE_COUNT ? 1 : undefined)) {
     await measureStep(page, `Export ${name}`, () => downloadFile(page, `Download ${name}`));
   }
   await openBids(
@@ -176,6 +181,18 @@ for (const page of pages) {
     /^(?![^]*(Proving|Saving|Sending|Claim [\d,]+ lanes))[^]*has received your claim/,
   );
   await page.goto("about:blank");
+}
+
+for (const key of keys) {
+  const page = await openBidder();
+  await uploadFile(page, "Import a key file", "secret.key", key);
+  await measureStep(
+    page,
+    "Recover every bid and claim on a new device",
+    () => choosePassphrase(page),
+    /^(?![^]*(Saving|Sending|still looking))[^]*has received your claim/,
+  );
+  await page.context().close();
 }
 
 console.log(

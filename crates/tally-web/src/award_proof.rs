@@ -48,7 +48,7 @@ impl Awards {
             seed: *identity.0.as_seed(),
             record: Box::new(record),
             entry: entry.clone(),
-            book: book.encode(),
+            book: book.book.to_bytes().to_vec(),
         }))
     }
 }

@@ -5,14 +5,13 @@ use tally_client::{
 };
 use tally_protocol::encoding::{decode, encode_versioned};
 use tally_protocol::{Item, LaneIndex, Price};
-use tsify::Ts;
 use wasm_bindgen::prelude::*;
 
 use crate::book::{Book, split_jobs};
-use crate::convert_views;
 use crate::identity::Identity;
 use crate::job::{Job, JobOutput};
 use crate::round::Round;
+use crate::views::ViewCache;
 
 define_views! {
     /// See [`tally_client::LaneOutcome`].
@@ -48,6 +47,7 @@ pub struct Awards {
     opened_lanes: Vec<OpenedLane>,
     /// The same with a further document, until its lanes are opened.
     pending_documents: Option<CarrierAwards>,
+    views: ViewCache<OutcomeView>,
 }
 
 #[wasm_bindgen]
@@ -140,20 +140,21 @@ impl Awards {
         self.documents.notice.is_some()
     }
 
-    /// Whether the last [`Self::list_outcomes`] is final.
+    /// Whether the last [`Self::update_outcomes`] is final.
     #[wasm_bindgen(getter, js_name = isFinal)]
     pub fn is_final(&self) -> bool {
         self.documents.is_final()
     }
 
-    /// Returns the outcome on each of the carrier's lanes, or none before the result.
-    #[wasm_bindgen(js_name = listOutcomes)]
-    pub fn list_outcomes(
+    /// Returns the outcome on each of the carrier's lanes, or none before the result. An unchanged one
+    /// is its index in the last call's array.
+    #[wasm_bindgen(js_name = updateOutcomes, unchecked_return_type = "(OutcomeView | number)[]")]
+    pub fn update_outcomes(
         &mut self,
         round: &Round,
         identity: &Identity,
         book: &Book,
-    ) -> Result<Vec<Ts<OutcomeView>>, JsError> {
+    ) -> Result<JsValue, JsError> {
         let (summaries, manifest) = (round.get_known_summaries(), round.verified.manifest());
         self.documents.public_awards.clone_from(&round.awards);
         let outcomes = self.documents.list_opened_outcomes(
@@ -163,9 +164,9 @@ impl Awards {
             &book.book,
             &self.opened_lanes,
         );
-        convert_views(outcomes.iter().map(|outcome| {
+        self.views.update_views(outcomes.iter().map(|outcome| {
             let get_price = |step| manifest.lanes[outcome.lane.0 as usize].get_price(step);
-            OutcomeView {
+            let view = OutcomeView {
                 lane: outcome.lane.0,
                 price: manifest.lanes[outcome.lane.0 as usize].format_steps(outcome.steps),
                 awarded_units: outcome.awarded_units,
@@ -173,7 +174,8 @@ impl Awards {
                 code: outcome.kind.code(),
                 needs_openings: outcome.needs_openings(),
                 explanation: outcome.explain(manifest.award_rule),
-            }
+            };
+            (view.lane, view)
         }))
     }
 

@@ -11,13 +11,13 @@ use tally_sheets::{Format, write_receipts};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
-use crate::convert_views;
 use crate::identity::Identity;
 use crate::job::{Job, JobOutput};
 use crate::network::Network;
 use crate::offer::OfferView;
 use crate::operation::Transfer;
 use crate::round::Round;
+use crate::views::ViewCache;
 
 /// Small enough to spread 20 bids over several workers, and to report progress often.
 const ITEMS_PER_JOB: usize = 8;
@@ -109,6 +109,7 @@ pub(crate) fn split_jobs<T: Clone>(
 #[wasm_bindgen]
 pub struct Book {
     pub(crate) book: BidBook,
+    views: ViewCache<SavedLaneView>,
 }
 
 #[wasm_bindgen]
@@ -118,7 +119,24 @@ impl Book {
     pub fn new(round: &Round, identity: &Identity) -> Self {
         Self {
             book: BidBook::new(&round.verified, identity.0.public_key()),
+            views: ViewCache::default(),
         }
+    }
+
+    /// Replaces the content by the `bytes` that this browser has saved, whose verdicts it has verified,
+    /// or without them by no bids.
+    pub fn restore(
+        &mut self,
+        round: &Round,
+        identity: &Identity,
+        bytes: Option<Vec<u8>>,
+    ) -> Result<(), JsError> {
+        let (round, carrier) = (&round.verified, identity.0.public_key());
+        self.book = BidBook::new(round, carrier);
+        if let Some(bytes) = bytes {
+            self.book = BidBook::from_bytes(round, &carrier, &bytes)?;
+        }
+        Ok(())
     }
 
     /// See [`BidBook::merge`].
@@ -132,8 +150,8 @@ impl Book {
     }
 
     /// Returns the bytes to save. They reveal the prices.
-    pub fn encode(&self) -> Vec<u8> {
-        self.book.to_bytes().to_vec()
+    pub fn encode(&self) -> js_sys::Uint8Array {
+        self.book.to_bytes()[..].into()
     }
 
     /// Returns the CSV file that `tally carrier status --output` writes. It has no prices.
@@ -145,9 +163,9 @@ impl Book {
         )?)
     }
 
-    /// Returns every lane with a bid, in order.
-    #[wasm_bindgen(js_name = listLanes)]
-    pub fn list_lanes(&self, round: &Round) -> Result<Vec<Ts<SavedLaneView>>, JsError> {
+    /// Returns every lane with a bid, in order. An unchanged one is its index in the last call's array.
+    #[wasm_bindgen(js_name = updateLanes, unchecked_return_type = "(SavedLaneView | number)[]")]
+    pub fn update_lanes(&mut self, round: &Round) -> Result<JsValue, JsError> {
         let describe_lane = |(&lane, saved): (&LaneIndex, &SavedLane)| {
             let terms = round.verified.manifest().get_lane(lane)?;
             Some(SavedLaneView {
@@ -159,7 +177,8 @@ impl Book {
                 claim: saved.get_item(ItemKind::Claim).map(describe_item),
             })
         };
-        convert_views(self.book.lanes().iter().filter_map(describe_lane))
+        let views = self.book.lanes().iter().filter_map(describe_lane);
+        self.views.update_views(views.map(|view| (view.lane, view)))
     }
 
     /// Returns the jobs that encrypt those of `offers` that the book does not have yet.

@@ -32,10 +32,10 @@ mod recovery;
 mod request;
 mod round;
 mod routing;
+mod views;
 
 use std::time::Duration;
 
-use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 /// The enums of tally-protocol that reach the page.
@@ -55,10 +55,4 @@ fn create_rng() -> impl rand_core::CryptoRng {
 
 fn convert_time(now_ms: f64) -> Duration {
     Duration::try_from_secs_f64(now_ms / 1e3).unwrap_or_default()
-}
-
-fn convert_views<T: Tsify + serde::Serialize>(
-    views: impl IntoIterator<Item = T>,
-) -> Result<Vec<Ts<T>>, JsError> {
-    views.into_iter().map(|view| Ok(view.into_ts()?)).collect()
 }

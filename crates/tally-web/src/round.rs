@@ -16,8 +16,8 @@ use tally_protocol::{
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
-use crate::convert_views;
 use crate::identity::Identity;
+use crate::views::convert_views;
 
 /// What a node serves about a round.
 #[derive(Clone, Copy, Debug, Deserialize, Tsify)]
@@ -190,8 +190,8 @@ impl Round {
     }
 
     /// Returns every lane, in order.
-    #[wasm_bindgen(js_name = listLanes)]
-    pub fn list_lanes(&self) -> Result<Vec<Ts<LaneView>>, JsError> {
+    #[wasm_bindgen(js_name = listLanes, unchecked_return_type = "LaneView[]")]
+    pub fn list_lanes(&self) -> Result<JsValue, JsError> {
         let manifest = self.verified.manifest();
         convert_views(manifest.lanes.iter().zip(0..).map(|(lane, index)| {
             LaneView {
@@ -308,8 +308,8 @@ impl Round {
     }
 
     /// Returns the result of every lane, in order.
-    #[wasm_bindgen(js_name = listResults)]
-    pub fn list_results(&self) -> Result<Vec<Ts<LaneResultView>>, JsError> {
+    #[wasm_bindgen(js_name = listResults, unchecked_return_type = "LaneResultView[]")]
+    pub fn list_results(&self) -> Result<JsValue, JsError> {
         let lanes = self
             .verified
             .manifest()

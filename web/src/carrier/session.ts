@@ -50,6 +50,9 @@ const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
 /** A comparison of several nodes' lists that is delayed for longer starts with one node's list. */
 const MAX_DIRECT_COMPARISON_DELAY_MS = 500;
 
+/** A standing that needs more jobs than this waits for a running recovery. */
+const MAX_EARLY_OPENING_JOB_COUNT = 16;
+
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
 }
@@ -67,6 +70,11 @@ function hasOtherDraft(previous: SavedLaneView[], current: SavedLaneView[]): boo
       .map(({ lane, price }) => `${lane} ${price ?? ""}`)
       .join();
   return formatDraft(previous) !== formatDraft(current);
+}
+
+/** Returns `updates`, with each index replaced by that element of `previous`. */
+function applyUpdates<View extends object>(previous: View[], updates: (View | number)[]): View[] {
+  return updates.map((update) => (typeof update === "number" ? (previous[update] as View) : update));
 }
 
 export class Session extends Observable {
@@ -122,7 +130,9 @@ export class Session extends Observable {
   readonly #awaitedTransfers = new Set<string>();
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
-  #book: Book;
+  readonly #book: Book;
+  /** The last result of `#listLanes`, which is ahead of `lanes` during a task. */
+  #bookLanes: SavedLaneView[] = [];
   /** What the vault holds. */
   #savedBytes: Uint8Array | undefined;
 
@@ -159,7 +169,7 @@ export class Session extends Observable {
     clearTimeout(this.#refreshTimer);
     this.#refreshTimer = undefined;
     const previous = new Map(this.lanes.map((saved) => [saved.lane, saved]));
-    this.lanes = this.#book.listLanes(this.round.core);
+    this.lanes = this.#listLanes();
     for (const { lane, isUnconfirmed, price } of this.lanes) {
       const own = previous.get(lane);
       if (isUnconfirmed && own && !own.isUnconfirmed && own.price !== price)
@@ -170,7 +180,7 @@ export class Session extends Observable {
       this.lanes.map(({ lane }) => lane),
     );
     this.unconfirmedLanes = [...this.#book.listUnconfirmedLanes(this.round.core)];
-    this.outcomes = this.awards.listOutcomes(this.round.core, this.identity, this.#book);
+    this.outcomes = applyUpdates(this.outcomes, this.awards.updateOutcomes(this.round.core, this.identity, this.#book));
     this.claimableCount =
       this.#book.countUndeclaredBids(this.round.core) +
       this.lanes.filter(({ claim }) => isUnsent(claim)).length;
@@ -183,9 +193,9 @@ export class Session extends Observable {
    */
   async adoptSavedBook(shouldResume = false): Promise<void> {
     await this.#runExclusively(async () => {
-      const previous = this.#book.listLanes(this.round.core);
+      const previous = this.#listLanes();
       if (!(await this.#loadBook()) && !shouldResume) return;
-      this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#book.listLanes(this.round.core));
+      this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#listLanes());
       await this.#resumeDeliveries();
     }).catch((error: unknown) => this.#showError(error));
   }
@@ -305,6 +315,11 @@ export class Session extends Observable {
     return this.#runTask(() => this.#startDeliveries(kind, false));
   }
 
+  #listLanes(): SavedLaneView[] {
+    this.#bookLanes = applyUpdates(this.#bookLanes, this.#book.updateLanes(this.round.core));
+    return this.#bookLanes;
+  }
+
   /** Returns those of `offers` on whose lane no bid of another device has been found since the review. */
   #removeDisplacedOffers(offers: OfferView[]): OfferView[] {
     const finalLanes = this.lanes.filter((saved) => saved.isFinal);
@@ -361,8 +376,10 @@ export class Session extends Observable {
   /** Decrypts the standing or the notice that was loaded last, which takes milliseconds per lane. */
   async #openLanes(): Promise<void> {
     const { awards, identity, round } = this;
-    const jobs = awards.createOpeningJobs(round.core, identity, this.#book);
-    awards.addOpenedLanes(await this.jobs.runJobs(round, jobs));
+    const createJobs = () => awards.createOpeningJobs(round.core, identity, this.#book);
+    // Without a saved bid, opening a lane repeats the recovery's search for its secret.
+    if (createJobs().length > MAX_EARLY_OPENING_JOB_COUNT) await this.#lastRecovery;
+    awards.addOpenedLanes(await this.jobs.runJobs(round, createJobs()));
     this.refresh();
   }
 
@@ -532,9 +549,7 @@ export class Session extends Observable {
   }
 
   #revertBook(): void {
-    this.#book.free();
-    this.#book = new Book(this.round.core, this.identity);
-    if (this.#savedBytes) this.#book.merge(this.round.core, this.#savedBytes);
+    this.#book.restore(this.round.core, this.identity, this.#savedBytes);
   }
 
   async #writeBook(): Promise<void> {
@@ -555,7 +570,7 @@ export class Session extends Observable {
   }
 
   async #resumeDeliveries(): Promise<void> {
-    const lanes = this.#book.listLanes(this.round.core);
+    const lanes = this.#listLanes();
     for (const kind of ["bid", "claim"] as const) {
       if (lanes.some((lane) => isUndecided(lane[kind]))) await this.#startDeliveries(kind, false);
     }

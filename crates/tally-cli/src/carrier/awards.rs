@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 use super::award_proof::ExportArguments;
 use super::bid_price::BidPrice;
 use super::recover::read_or_recover_carrier;
+use super::send::prove_in_parallel;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
@@ -216,8 +217,15 @@ pub fn check_awards<'a>(
     if (lanes.clone()).any(|lane| summaries.get_summary(lane).is_none()) {
         summaries = Box::new(session.get_own_summaries(lanes)?);
     }
+    let Carrier { key, book, .. } = &carrier;
+    let opened_lanes = prove_in_parallel(
+        &awards.list_sealed_lanes(&session.round, book),
+        output.start_progress("Checking"),
+        |lane| Ok(lane.open(&session.round, key)),
+    )?;
+    let opened_lanes = Vec::from_iter(opened_lanes.into_iter().flatten());
     let list_outcomes = |awards: &CarrierAwards| {
-        awards.list_outcomes(&session.round, &*summaries, &carrier.key, &carrier.book)
+        awards.list_opened_outcomes(&session.round, &*summaries, key, book, &opened_lanes)
     };
     let mut outcomes = list_outcomes(&awards);
     if let Some(standing) = &awards.standing

@@ -12,7 +12,7 @@ mod recovery;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::encoding::{DecodeError, decode, decode_versioned, encode, hash};
+use tally_protocol::encoding::{DecodeError, decode, decode_versioned, hash};
 use tally_protocol::{
     Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, Submission,
     SubmissionError, UnitSteps, VerifiedRound,
@@ -198,8 +198,19 @@ impl BidBook {
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
         let unconfirmed = self.lanes.iter().filter(|(_, saved)| saved.is_unconfirmed);
         let unconfirmed: Vec<_> = unconfirmed.map(|(lane, _)| lane).collect();
-        let content = Zeroizing::new(encode(&(VERSION, self, unconfirmed)));
-        Zeroizing::new([MAGIC, &hash(CHECKSUM_DOMAIN, &content[..]).0, &content].concat())
+        let content = (VERSION, self, unconfirmed);
+        // A buffer that grew would leave copies of the secrets.
+        let (start, size) = (
+            MAGIC.len() + size_of::<Digest>(),
+            borsh::object_length(&content),
+        );
+        let mut bytes = Zeroizing::new(Vec::with_capacity(start + size.unwrap_or_default()));
+        bytes.extend(MAGIC);
+        bytes.resize(start, 0);
+        (content.serialize(&mut *bytes)).expect("writing to a vector does not fail");
+        let checksum = hash(CHECKSUM_DOMAIN, &bytes[start..]);
+        bytes[MAGIC.len()..start].copy_from_slice(&checksum.0);
+        bytes
     }
 
     /// Reverses [`Self::to_bytes`], and checks that the book is that of `carrier` in `round`.
