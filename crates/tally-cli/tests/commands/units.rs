@@ -117,9 +117,12 @@ fn write_sheets(workspace: &Workspace) {
     }
 }
 
-/// Returns each lane's `awarded_units` in the report of `tally carrier awards`.
 fn list_awarded_units(workspace: &Workspace, options: &str) -> BTreeMap<String, usize> {
-    let report = workspace.run_json(&format!("carrier awards --round 1 {options}"), 0);
+    parse_awarded_units(&workspace.run_json(&format!("carrier awards --round 1 {options}"), 0))
+}
+
+/// Returns each lane's `awarded_units` in a carrier's `report`.
+fn parse_awarded_units(report: &Value) -> BTreeMap<String, usize> {
     let get_entry = |row: &Value| {
         Some((
             row["lane_id"].as_str()?.into(),
@@ -209,6 +212,32 @@ fn start_workspace() -> Workspace {
     workspace
 }
 
+/// Compares the units that each of [`CARRIERS`] was `awarded` with the cheapest-first rule, and with
+/// the exchange's export.
+fn check_awards(workspace: &Workspace, awarded: &[BTreeMap<String, usize>]) {
+    let exported = export_awards(workspace, "");
+    for lane @ (id, demand, _, offers) in &LANES {
+        let clearing_price = compute_clearing_price(lane).unwrap_or(0);
+        let counts = awarded
+            .iter()
+            .map(|lanes| lanes.get(*id).copied().unwrap_or(0));
+        assert_eq!(
+            counts.clone().sum::<usize>(),
+            if clearing_price > 0 { *demand } else { 0 }
+        );
+        for ((count, tiers), carrier) in counts.zip(offers).zip(CARRIERS) {
+            let count_below = |limit| list_prices(tiers).filter(|price| *price < limit).count();
+            let expected = count_below(clearing_price)..=count_below(clearing_price + 1);
+            assert!(
+                expected.contains(&count),
+                "{carrier} has {count} units of {id}"
+            );
+            let row = format!("{id},{clearing_price}.00,awarded,{carrier},1");
+            assert_eq!(exported.lines().filter(|line| *line == row).count(), count);
+        }
+    }
+}
+
 fn run_week(options: &str) {
     let workspace = start_workspace();
     let create =
@@ -230,31 +259,11 @@ fn run_week(options: &str) {
             "THIN,withheld,4,3,,"
         ]
     );
-    let exported = export_awards(&workspace, "");
     let awarded = CARRIERS
         .iter()
         .map(|id| list_awarded_units(&workspace, &format!("--directory {id}")));
     let awarded = Vec::from_iter(awarded);
-    for lane @ (id, demand, _, offers) in &LANES {
-        let clearing_price = compute_clearing_price(lane).unwrap_or(0);
-        let counts = awarded
-            .iter()
-            .map(|lanes| lanes.get(*id).copied().unwrap_or(0));
-        assert_eq!(
-            counts.clone().sum::<usize>(),
-            if clearing_price > 0 { *demand } else { 0 }
-        );
-        for ((count, tiers), carrier) in counts.zip(offers).zip(CARRIERS) {
-            let count_below = |limit| list_prices(tiers).filter(|price| *price < limit).count();
-            let expected = count_below(clearing_price)..=count_below(clearing_price + 1);
-            assert!(
-                expected.contains(&count),
-                "{carrier} has {count} units of {id}"
-            );
-            let row = format!("{id},{clearing_price}.00,awarded,{carrier},1");
-            assert_eq!(exported.lines().filter(|line| *line == row).count(), count);
-        }
-    }
+    check_awards(&workspace, &awarded);
     assert_eq!(
         list_awarded_units(&workspace, "--directory copy --export B.award"),
         awarded[1]
@@ -318,4 +327,34 @@ fn service_takes_units_and_several_prices_of_a_lane() {
     assert_eq!(response["lanes"][0]["tiers"], expected);
     assert_eq!(service.wait_for_receipts(1, "A"), json!(["1100.00"]));
     put_bids(&[("EXACT", 3, "1100")], 409);
+}
+
+#[test]
+fn service_claims_units_and_reports_the_plaintext_awards() {
+    let workspace = start_workspace();
+    let service = Service::start(&workspace, CARRIERS);
+    let options = "--step-count 16 --close +40s --claim-period 60s --award-rule cheapest-first";
+    workspace.run_command(&format!("exchange create --lanes lanes.csv {options}"), 0);
+    workspace.keep_round_open(|| {
+        service.wait_for_event((1, None, "round"), |data| data["stage"] == "bidding");
+        for (index, carrier) in CARRIERS.iter().enumerate() {
+            let bids = LANES.iter().flat_map(|(id, .., offers)| {
+                offers[index].iter().map(move |(units, price)| {
+                    json!({"lane_id": id, "units": units, "price": price.to_string()})
+                })
+            });
+            let body = json!({"bids": Vec::from_iter(bids), "send_at": "now"});
+            service.call_bids("PUT", (1, carrier), &body, 200);
+            service.wait_for_receipts(1, carrier);
+        }
+    });
+    for stage in ["claiming", "ended"] {
+        service.wait_for_event((1, None, "round"), |data| data["stage"] == stage);
+    }
+    workspace.run_command("exchange award --round 1 --wait 2m", 0);
+    let awarded = CARRIERS.iter().map(|&carrier| {
+        parse_awarded_units(&service.wait_for_event((1, Some(carrier), "awards"), |_| true))
+    });
+    check_awards(&workspace, &Vec::from_iter(awarded));
+    service.wait_for_event((1, None, "finished"), |_| true);
 }
