@@ -8,6 +8,7 @@ A complete such lane above the header vanished too.
 **Fix.** A total has no route. Such a row is an error if it has two different locations. With one, it is an error if its label has a further word, and another lane has that location, or it is a name beside a price.
 `All`, counts and labels are no locations.
 
-**Limit.** `Total Fuels,,,900,,`, with no route at all, differs from `Total cost,,,900,,` only in what its label means. It is ignored, with the warning about footnotes: `known_issue_lane_without_a_route_is_not_taken_for_a_total`.
+`Total Fuels,,,900,,`, with no route at all, differs from `Total cost,,,900,,` only in what its label means. So a row with a price and no route is a total only if
+its label has known words or ends with a lane's location. A gap in that list costs an error, and not a lane.
 
-**Test.** `lane_whose_id_starts_like_a_total_is_not_ignored`.
+**Tests.** `lane_without_a_route_is_not_taken_for_a_total` and `lane_whose_id_starts_like_a_total_is_not_ignored`.

@@ -21,11 +21,14 @@ as `Equipment`, totals, and footnotes that name no priced lane are not listed, s
 A contradiction is an error, which `--yes` does not override: a quantity below 1, or another carrier. Under an unknown title, a 0 among small
 whole numbers counts as a quantity. That refused a column `Slot` of an existing test, so the list of harmless measures has that word.
 
+Lane sheets and rosters use the same search, for their notes, columns without a title and subtitles. They get only a warning: an error would stop
+the exchanges' weekly scripts, and a lane can still be withdrawn. Other columns are left out, since each contact's name would be listed.
+
 ## Names
 
 The first design compared every value under `Carrier` with the id. It would have refused `Carrier,Sterling` above the header of carrier `MC-1`, which an
 existing test has as an ordinary title. The page has only its own roster entry, so it cannot look a name up. A value that cannot be compared must now only be the same in all
-priced rows. A sheet of one other carrier, by name alone, is therefore still accepted.
+priced rows. A sheet of one other carrier, by name alone, is therefore still accepted, with a warning that names the cell. A question would stop every script whose sheet has its own firm's name.
 
 The first version also missed a carrier that is named only in the first row of its group, if that row has no price.
 

@@ -16,7 +16,9 @@ import {
 } from "./browser";
 import { Committee, createRosterRows } from "./committee";
 
-const [laneCount = 20, carrierCount = 20, totalBidCount = laneCount] = process.argv.slice(2).map(Number);
+const [laneCount = 20, carrierCount = 20, totalBidCount = laneCount] = process.argv
+  .slice(2)
+  .map(Number);
 const BIDDER_COUNT = 5;
 const FIRST_BID_COUNT = 20;
 /** The curves of more lanes do not fit in a worksheet. */

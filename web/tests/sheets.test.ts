@@ -73,6 +73,8 @@ test("a sheet of another carrier or with a capacity of 0 is refused, and a note 
   await waitForText(card, "0 prices entered");
   await clickButton(page, "Use its prices anyway");
   await waitForText(card, "1 price entered");
+  await uploadFile(page, "Upload a filled-in sheet", "a.csv", "SCAC,lane,price\nALDR,L4,1200");
+  await waitForText(card, 'cell A2: the sheet names the carrier "ALDR", which cannot be compared');
   await page.context().close();
 });
 

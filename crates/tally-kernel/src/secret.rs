@@ -182,7 +182,9 @@ impl<C: Cpu> Multiplier for Table<C> {
                     for &((indices, windows), secret_indices) in tasks {
                         let digits = match self.base_count {
                             1 => secret_indices.map(|index| Row([add_digit_bias(&secrets[index])])),
-                            _ => [Row([add_digit_bias(&secrets[secret_indices[0]])]); MAX_LANE_COUNT],
+                            _ => {
+                                [Row([add_digit_bias(&secrets[secret_indices[0]])]); MAX_LANE_COUNT]
+                            }
                         };
                         let mut product = multiply_block(self.cpu, windows, &digits);
                         if let Some(addend) = addend {

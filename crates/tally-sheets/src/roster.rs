@@ -15,6 +15,7 @@ use crate::identifiers::{
     get_manifest_text, split_tokens,
 };
 use crate::ignored::{check_ignored_keys, check_other_worksheets, create_ignored_error};
+use crate::prices::unread::{UnreadTextFinder, Wording, list_remark_cells};
 use crate::sections::Sections;
 use crate::words::{has_digit, has_key, is_listed, split_words};
 use crate::write::write_rows;
@@ -40,6 +41,12 @@ const STATUS: Column = Column::optional(
 const REVOKED_KEYS: Column = Column::optional("revoked_keys", &[]);
 /// A title with one of these parts, as `IsSuspended` or `Deactivated on`, may exclude carriers.
 const STATUS_STEMS: &str = "statu standing active activat suspen blocked banned blacklist enabled disabled revoked terminat eligib approved";
+
+const WORDING: Wording = Wording {
+    item: "carrier",
+    outcome: "active",
+    rows: "carriers without a status",
+};
 
 /// Whether a carrier is put on the manifests of new rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -83,7 +90,7 @@ pub struct RosterSheet {
     pub entries: Vec<RosterEntry>,
     /// The titles of the exchange's own columns, such as a contact's name and phone number.
     pub detail_titles: Vec<String>,
-    /// What was left out, or taken although it is hidden.
+    /// What was left out, not interpreted, or taken although it is hidden.
     pub warnings: Vec<String>,
 }
 
@@ -124,6 +131,7 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
         keys.into_iter().map(move |key| (key, number))
     };
     let revocations: HashMap<_, _> = table.rows().flat_map(list_revocations).collect();
+    let mut unread_texts = UnreadTextFinder::new(WORDING);
     // Decoding ids and keys is most of the work for a large roster, so it uses all cores.
     let rows = Vec::from_iter(table.rows());
     let read_id = |row: &Row| get_manifest_text(*row, ID).map(|id| (derive_keys(&id), id));
@@ -156,6 +164,11 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
             let id_shapes = refuses_marked_ids.then_some(&shapes);
             errors.record(comments.check_row(row, id_shapes, "delete it, suspend the carrier"));
             errors.record(sections.check_row(row, id, ID));
+            if row.is_blank(STATUS) {
+                let remarks =
+                    list_remark_cells(row).filter(|(_, cell)| !exclusions.has_answer(cell));
+                unread_texts.add_row(row, (id, |_: &str| false), remarks);
+            }
         }
         let revoked_keys = errors.record(get_revoked_keys(row)).unwrap_or_default();
         if let (Some(id), Some(public_key), Some(status)) = (id, key, status) {
@@ -170,12 +183,14 @@ fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Err
     if errors.0.is_empty() {
         errors.record(check_marks(&table, &exclusions));
     }
+    let mut warnings = table.list_warnings("carriers");
+    warnings.extend(unread_texts.list_remarks(&table, |token| shapes.has_match(token)));
     errors.into_result(RosterSheet {
         entries,
         detail_titles: (table.other_headers().iter())
             .map(|header| header.title.clone())
             .collect(),
-        warnings: table.list_warnings("carriers"),
+        warnings,
     })
 }
 

@@ -68,6 +68,9 @@ define_views! {
         /// A warning that the carrier has to confirm: see [`OtherRound`].
         #[serde(skip_serializing_if = "Option::is_none")]
         other_round: Option<String>,
+        /// See [`tally_sheets::OfferSheet::unverified_name`].
+        #[serde(skip_serializing_if = "Option::is_none")]
+        unverified_name: Option<String>,
     }
 }
 
@@ -139,6 +142,7 @@ impl Round {
             offers: Vec::new(),
             errors: Vec::new(),
             other_round: None,
+            unverified_name: None,
         };
         match read_offers(
             self.verified.manifest(),
@@ -146,7 +150,12 @@ impl Round {
             bytes,
             notation.to_rust()?.separator(),
         ) {
-            Ok(OfferSheet { offers, warnings }) => {
+            Ok(OfferSheet {
+                offers,
+                warnings,
+                unverified_name,
+            }) => {
+                view.unverified_name = unverified_name.map(|warning| warning.to_string());
                 view.warnings
                     .extend(warnings.iter().map(ToString::to_string));
                 let other_round = OtherRound::find(&offers, self.verified.id());

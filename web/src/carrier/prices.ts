@@ -275,7 +275,11 @@ export class PricesCard extends Observable {
     const { identity, round } = this.session;
     const { core, lanes } = round;
     const notation = this.#notation.value as Notation;
-    const { offers, errors, warnings, otherRound } = core.readOffers(identity, bytes, notation);
+    const { offers, errors, warnings, otherRound, unverifiedName } = core.readOffers(
+      identity,
+      bytes,
+      notation,
+    );
     if ((otherRound !== undefined || warnings.length > 0) && !isConfirmed) {
       const confirm = () => this.#readSheet(bytes, name, true);
       const label = otherRound ? "Use its prices in this round" : "Use its prices anyway";
@@ -329,6 +333,7 @@ export class PricesCard extends Observable {
         replacedCount > 0 ? `, replacing the ${formatCount(replacedCount)} entered before.` : ".",
         sentCount > 0 && ` Skipped ${formatCount(sentCount)} that you have already sent.`,
       ),
+      unverifiedName && createNotice("warning", "Check ", createUserText(unverifiedName), "."),
     );
     this.#table.selectFilter(newOffers.length > 0 ? "With a price" : "");
     this.#updateSummary();

@@ -74,7 +74,9 @@ function hasOtherDraft(previous: SavedLaneView[], current: SavedLaneView[]): boo
 
 /** Returns `updates`, with each index replaced by that element of `previous`. */
 function applyUpdates<View extends object>(previous: View[], updates: (View | number)[]): View[] {
-  return updates.map((update) => (typeof update === "number" ? (previous[update] as View) : update));
+  return updates.map((update) =>
+    typeof update === "number" ? (previous[update] as View) : update,
+  );
 }
 
 export class Session extends Observable {
@@ -180,7 +182,10 @@ export class Session extends Observable {
       this.lanes.map(({ lane }) => lane),
     );
     this.unconfirmedLanes = [...this.#book.listUnconfirmedLanes(this.round.core)];
-    this.outcomes = applyUpdates(this.outcomes, this.awards.updateOutcomes(this.round.core, this.identity, this.#book));
+    this.outcomes = applyUpdates(
+      this.outcomes,
+      this.awards.updateOutcomes(this.round.core, this.identity, this.#book),
+    );
     this.claimableCount =
       this.#book.countUndeclaredBids(this.round.core) +
       this.lanes.filter(({ claim }) => isUnsent(claim)).length;

@@ -20,7 +20,7 @@ use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::lane_errors::{LaneError, LaneErrors};
 use crate::output::Output;
-use crate::sheets::{InputErrors, confirm_warnings};
+use crate::sheets::{InputErrors, confirm_warnings, print_warnings};
 use crate::time::format_time;
 
 /// Download the round's lanes as a sheet with an empty price column
@@ -183,10 +183,16 @@ pub(super) fn read_sheet(
         }
     };
     let mut errors = InputErrors::default();
-    let OfferSheet { offers, warnings } = errors.read_sheet(path, |bytes| {
+    let OfferSheet {
+        offers,
+        warnings,
+        unverified_name,
+    } = errors.read_sheet(path, |bytes| {
         read_offers(manifest, &bidder, bytes, options.decimal_separator)
     });
     errors.into_result()?;
+    let name_warning = unverified_name.map(|warning| warning.to_string());
+    print_warnings(path, name_warning.as_slice(), output);
     warn_about_withdrawals(
         session,
         session.status,

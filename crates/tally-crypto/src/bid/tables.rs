@@ -28,7 +28,8 @@ impl GeneratorTable {
 
     /// Encodes `Σ secrets[i]·generators[i]`.
     pub fn encode_combination(&self, secrets: &[Scalar]) -> PointBytes {
-        self.0.encode_doubled_combinations(&[&halve_scalars(secrets)])[0]
+        self.0
+            .encode_doubled_combinations(&[&halve_scalars(secrets)])[0]
     }
 }
 

@@ -16,6 +16,7 @@ use crate::identifiers::{
     get_manifest_text,
 };
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, MAX_UNITS, ORIGIN};
+use crate::prices::unread::{UnreadTextFinder, Wording, is_lane_description, list_remark_cells};
 use crate::sections::Sections;
 use crate::stated_currency::StatedCurrencies;
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError, Table};
@@ -41,6 +42,12 @@ const MAX_PRICE: Column = Column::optional("max_price", &["maximum price", "high
 
 const AMOUNT_COLUMNS: [Column; 3] = [MIN_PRICE, PRICE_STEP, MAX_PRICE];
 
+const WORDING: Wording = Wording {
+    item: "lane",
+    outcome: "offered",
+    rows: "lanes",
+};
+
 /// How [`read_lanes`] reads a sheet.
 #[derive(Clone, Debug, Default)]
 pub struct LaneOptions {
@@ -61,7 +68,7 @@ pub struct LaneSheet {
     pub lanes: Vec<Lane>,
     /// [`Manifest::detail_names`].
     pub detail_names: Vec<String>,
-    /// What was left out, or taken although it is hidden.
+    /// What was left out, not interpreted, or taken although it is hidden.
     pub warnings: Vec<String>,
 }
 
@@ -100,6 +107,7 @@ pub fn read_lanes(
     let currencies = read_stated_currencies(&table);
     let (mut lanes, mut ids) = (Vec::new(), UniqueColumn::new(LANE));
     let (mut marks, comments) = (MarkFinder::default(), CommentChecker::new(&table));
+    let mut unread_texts = UnreadTextFinder::new(WORDING);
     for row in table.rows() {
         if errors.is_full()
             || errors
@@ -154,6 +162,12 @@ pub fn read_lanes(
                 exclusions.has_flag_column(index)
                     || header.is_some_and(|header| is_explained(header, options))
             });
+            let remarks = list_remark_cells(row).filter(|(header, cell)| {
+                !(header.is_some_and(|header| is_explained(header, options))
+                    || exclusions.has_answer(cell))
+            });
+            let is_description = |text: &str| is_lane_description(text, &lane);
+            unread_texts.add_row(row, (&lane.id, is_description), remarks);
             lanes.push(lane);
         }
     }
@@ -162,6 +176,7 @@ pub fn read_lanes(
     if lanes.is_empty() && errors.0.is_empty() {
         return Err(SheetError::new("the sheet has no lane below its header").into());
     }
+    warnings.extend(unread_texts.list_remarks(&table, |token| shapes.has_match(token)));
     let detail_names = detail_headers
         .iter()
         .map(|header| header.title.clone())

@@ -12,7 +12,7 @@ use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::money::is_amount;
 use crate::stated_currency::StatedCurrencies;
 use crate::table::is_total_label;
-use crate::words::{has_digit, has_word, split_words};
+use crate::words::{has_digit, has_word, is_listed, split_words};
 use crate::{Currency, Errors, Row, SheetError, Table};
 
 /// Returns whether `row` has a code with a digit as its id, and words as its origin and destination.
@@ -40,8 +40,15 @@ fn list_locations<'a>(row: Row<'a>) -> impl Iterator<Item = &'a str> {
     })
 }
 
-/// Returns whether a `row` that starts with a `label` such as `Total Fuels` has a lane's route, or one end
-/// of it and further evidence. `known_locations` are those of the table's lanes.
+/// Returns whether `word` can be part of a total's label, as in `Total weekly cost`.
+fn is_total_word(word: &str) -> bool {
+    const WORDS: &str = "grand sub of all for per the this week weekly month monthly year annual lane lanes \
+        cost costs spend value budget demand volume loads min minimum price prices rate rates step amount estimated";
+    is_total_label(word) || is_currency_word(word) || is_listed(word, WORDS)
+}
+
+/// Returns whether a `row` that starts with a `label` such as `Total Fuels` has a lane's route, one end
+/// of it and further evidence, or a price and a label that is not known as a total's. `known_locations` are those of the table's lanes.
 fn is_lane_with_total_label(row: Row, label: &str, known_locations: &HashSet<&str>) -> bool {
     let has_price = [MIN_PRICE, PRICE_STEP]
         .into_iter()
@@ -59,7 +66,12 @@ fn is_lane_with_total_label(row: Row, label: &str, known_locations: &HashSet<&st
                 location.starts_with(char::is_uppercase) && !is_currency_word(location);
             has_name && has_price && is_proper_noun
         }
-        [] => false,
+        [] => {
+            let is_subtotal = known_locations
+                .iter()
+                .any(|location| label.ends_with(location));
+            has_price && !is_subtotal && !split_words(label).all(is_total_word)
+        }
     }
 }
 
@@ -152,7 +164,7 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
         };
         errors.add(match total_label {
             Some(_) if row.number() > table.header_number() => {
-                let message = "this may be an incomplete lane; complete the row, or clear its origin and destination if it is a total";
+                let message = "this may be an incomplete lane; complete the row, or if it is a total, label it Total and clear its origin and destination";
                 SheetError::at_cell(row.number(), cell.column_index, message)
             }
             _ => create_ignored_error(table, row, cell.column_index, "the values of a lane"),

@@ -249,17 +249,57 @@ impl<'a> BidderChecker<'a> {
         Ok(())
     }
 
-    /// Returns the other carrier that `text` names, by itself or after the `label` in the cell before it.
-    fn find_other_carrier(&self, label: Option<&str>, text: &str) -> Option<String> {
+    /// Returns the carrier that `text` names after a label, or after the `label` in the cell before it,
+    /// unless that is this one.
+    fn find_labelled_carrier<'b>(
+        &self,
+        label: Option<&str>,
+        text: &'b str,
+    ) -> Option<(TitleKind, &'b str)> {
         let (label, value) = (text.split_once(':'))
             .map_or((label, text), |(label, value)| (Some(label), value.trim()));
-        let kind = label.and_then(|label| self.classify_title(label));
-        let is_other = kind.is_some_and(|kind| self.is_comparable(kind, value))
-            && value.contains(char::is_alphanumeric)
+        let is_unknown = value.contains(char::is_alphanumeric)
             && !self.is_own(value)
             && !split_tokens(value).any(|token| self.is_own(token));
+        Some((self.classify_title(label?)?, value)).filter(|_| is_unknown)
+    }
+
+    /// Returns the other carrier that `text` names, by itself or with a `label`.
+    fn find_other_carrier(&self, label: Option<&str>, text: &str) -> Option<String> {
+        let labelled = (self.find_labelled_carrier(label, text))
+            .and_then(|(kind, value)| self.is_comparable(kind, value).then_some(value));
         let sibling = split_tokens(text).find(|token| self.is_sibling_id(token));
-        sibling.or(is_other.then_some(value)).map(str::to_owned)
+        sibling.or(labelled).map(str::to_owned)
+    }
+
+    /// Returns a message if the titles or the checked rows name a carrier only in a way that cannot be
+    /// compared with this one's id.
+    pub fn describe_unverified_name(&self, table: &Table) -> Option<SheetError> {
+        let in_column = self.columns.iter().find_map(|(index, column)| {
+            let (name, number) = column.first_name.clone()?;
+            Some((number, *index, name))
+        });
+        let find_in_title = |row: Row| {
+            let labels = [None]
+                .into_iter()
+                .chain(row.list_cells().map(Cell::as_text));
+            row.list_cells().zip(labels).find_map(|(cell, label)| {
+                let (_, name) = self.find_labelled_carrier(label, cell.as_text()?)?;
+                Some((row.number(), cell.column_index, name.to_owned()))
+            })
+        };
+        let (number, index, name) = table.title_rows().find_map(find_in_title).or(in_column)?;
+        let is_own_id = |text: &str| {
+            text.contains(char::is_alphabetic)
+                && (self.is_own(text) || split_tokens(text).any(|token| token == self.carrier.id))
+        };
+        let mut rows = table.title_rows().chain(table.rows());
+        let message = format!(
+            "the sheet names the carrier {name:?}, which cannot be compared with this key's id {:?}",
+            self.carrier.id
+        );
+        (!rows.any(|row| row.list_texts().any(is_own_id)))
+            .then(|| SheetError::at_cell(number, index, message))
     }
 
     /// Adds an error for the worksheet's name, and for each title or row of `notes`, that names another carrier.

@@ -11,7 +11,7 @@ mod notes;
 mod quantity;
 mod route;
 mod units;
-mod unread;
+pub(crate) mod unread;
 
 use std::collections::{HashMap, HashSet};
 
@@ -30,7 +30,7 @@ use self::quantity::QuantityChecker;
 pub(crate) use self::units::UNITS;
 use self::units::UnitCounter;
 pub use self::units::{check_units, group_offers, parse_offers};
-use self::unread::UnreadTextFinder;
+use self::unread::{BID_WORDING, UnreadTextFinder, is_lane_description};
 use crate::comments::CommentChecker;
 use crate::currency::Relevance;
 use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, MarkFinder, PRICE_EXCLUSION};
@@ -74,6 +74,8 @@ pub struct OfferSheet {
     /// The cells that can change the meaning of a price and that `offers` do not reflect: notes, quantities
     /// and possible cents. The carrier has to confirm them before a bid is sent.
     pub warnings: Vec<SheetError>,
+    /// The cell that names a carrier who may be another one. The carrier has to see it.
+    pub unverified_name: Option<SheetError>,
 }
 
 /// The prices of a sheet that was downloaded for another round. They need the carrier's confirmation.
@@ -267,7 +269,7 @@ pub fn read_offers(
         QuantityChecker::new(rows, has_units),
         UnitCounter::default(),
     );
-    let mut unread_texts = UnreadTextFinder::default();
+    let mut unread_texts = UnreadTextFinder::new(BID_WORDING);
     for row in table.rows() {
         if errors.is_full() {
             break;
@@ -321,7 +323,8 @@ pub fn read_offers(
                         || exclusions.has_answer(cell))
                 };
                 let cells = echo_checker.list_own_cells(row).filter(is_unread);
-                unread_texts.add_row(row, terms, cells);
+                let is_description = |text: &str| is_lane_description(text, terms);
+                unread_texts.add_row(row, (&terms.id, is_description), cells);
             }
             let mut read_offer = || {
                 comments.check_row(row, None, "clear its price")?;
@@ -362,7 +365,11 @@ pub fn read_offers(
     warnings.extend(quantities.list_warnings(&table));
     warnings.extend(unread_texts.list_note_warnings(&table, subtitles, is_priced_lane));
     warnings.extend(unread_texts.list_cell_warnings());
-    Ok(OfferSheet { offers, warnings })
+    Ok(OfferSheet {
+        offers,
+        warnings,
+        unverified_name: bidders.describe_unverified_name(&table),
+    })
 }
 
 /// Returns whether the price column has something other than no bid.

@@ -1,7 +1,7 @@
 //! Lists the text that the reader cannot interpret and that can apply to only some of the priced rows.
 //!
 //! No list of words recognizes every exclusion. So the lists here say what is harmless, and the
-//! carrier has to confirm everything else.
+//! carrier has to confirm everything else. The exchange gets warnings about its lanes and carriers.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -22,6 +22,24 @@ use crate::{Row, SheetError, Table};
 const NEUTRAL_WORDS: &str = "all are is in our this current week ok yes y x note";
 /// How many characters of a text a warning quotes.
 const MAX_QUOTE_LENGTH: usize = 200;
+/// How many texts of a lane sheet or a roster get a warning of their own.
+const MAX_REMARK_COUNT: usize = 20;
+
+/// How warnings name the rows that a reader takes.
+#[derive(Clone, Copy)]
+pub(crate) struct Wording {
+    /// What an id names.
+    pub item: &'static str,
+    /// What happens to it.
+    pub outcome: &'static str,
+    pub rows: &'static str,
+}
+
+pub(super) const BID_WORDING: Wording = Wording {
+    item: "lane",
+    outcome: "bid",
+    rows: "priced rows",
+};
 
 fn is_harmless(text: &str) -> bool {
     let is_neutral = |word| {
@@ -37,7 +55,7 @@ fn is_harmless(text: &str) -> bool {
 }
 
 /// Returns whether `text` only repeats words of the id, the route or the details of `lane`.
-fn is_lane_description(text: &str, lane: &Lane) -> bool {
+pub(crate) fn is_lane_description(text: &str, lane: &Lane) -> bool {
     let terms = [&lane.id, &lane.origin, &lane.destination];
     let known =
         Vec::from_iter((terms.into_iter().chain(&lane.details)).flat_map(|term| fold_words(term)));
@@ -58,13 +76,13 @@ fn quote_text(text: &str) -> String {
 struct TextColumn<'a> {
     /// Whether its text is about the whole row, as a note or a status is.
     is_about_row: bool,
-    /// By text, the first row that has it with that row's lane, and the number of rows that have it.
-    texts: HashMap<&'a str, (u32, &'a Lane, usize)>,
+    /// By text, the first row that has it with that row's id, and the number of rows that have it.
+    texts: HashMap<&'a str, (u32, String, usize)>,
 }
 
 /// Collects the text in the unused cells of the priced rows.
-#[derive(Default)]
-pub(super) struct UnreadTextFinder<'a> {
+pub(crate) struct UnreadTextFinder<'a> {
+    wording: Wording,
     row_count: usize,
     last_row_number: u32,
     /// By column index. It is `None` for a column that has a known subject.
@@ -72,11 +90,21 @@ pub(super) struct UnreadTextFinder<'a> {
 }
 
 impl<'a> UnreadTextFinder<'a> {
-    /// Adds the `cells` of a priced `row` that no other check has interpreted.
+    pub fn new(wording: Wording) -> Self {
+        Self {
+            wording,
+            row_count: 0,
+            last_row_number: 0,
+            columns: BTreeMap::new(),
+        }
+    }
+
+    /// Adds those `cells` of a taken `row` that no other check has interpreted. `is_description` holds
+    /// for a text that only describes the item with `id`.
     pub fn add_row(
         &mut self,
         row: Row,
-        lane: &'a Lane,
+        (id, is_description): (&str, impl Fn(&str) -> bool),
         cells: impl Iterator<Item = (Option<&'a Header>, &'a Cell)>,
     ) {
         (self.row_count, self.last_row_number) = (self.row_count + 1, row.number());
@@ -94,14 +122,19 @@ impl<'a> UnreadTextFinder<'a> {
             };
             if let Some((_, _, count)) = column.texts.get_mut(text) {
                 *count += 1;
-            } else if !is_harmless(text) && !is_lane_description(text, lane) {
-                column.texts.insert(text, (row.number(), lane, 1));
+            } else if !is_harmless(text) && !is_description(text) {
+                column.texts.insert(text, (row.number(), id.to_owned(), 1));
             }
         }
     }
 
     /// Returns a warning for each distinct text of a column, in the order of the columns and rows.
     pub fn list_cell_warnings(&self) -> Vec<SheetError> {
+        let Wording {
+            item,
+            outcome,
+            rows,
+        } = self.wording;
         let mut warnings = Vec::new();
         for (index, column) in &self.columns {
             let Some(column) = column else { continue };
@@ -109,30 +142,34 @@ impl<'a> UnreadTextFinder<'a> {
             // A property that all priced rows share selects none of them.
             texts.retain(|(_, (.., count))| column.is_about_row || *count < self.row_count.max(2));
             texts.sort_by_key(|(_, (row_number, ..))| *row_number);
-            warnings.extend(texts.into_iter().map(|(text, (row_number, lane, count))| {
+            warnings.extend(texts.into_iter().map(|(text, (row_number, id, count))| {
                 let others = match count {
                     1 => String::new(),
-                    _ => format!(" (priced rows with this text: {count})"),
+                    _ => format!(" ({rows} with this text: {count})"),
                 };
                 let message = format!(
-                    "{} is not interpreted, so lane {:?} is bid regardless of it{others}",
+                    "{} is not interpreted, so {item} {id:?} is {outcome} regardless of it{others}",
                     quote_text(text),
-                    lane.id
                 );
-                SheetError::at_cell(*row_number, *index, message).with_lane(&lane.id)
+                SheetError::at_cell(*row_number, *index, message).with_lane(id)
             }));
         }
         warnings
     }
 
     /// Returns a warning for each text of `notes` that is above a priced row, and for each text of `notes`
-    /// or the titles with an id for which `is_priced_lane` holds.
+    /// or the titles with an id for which `is_taken_id` holds.
     pub fn list_note_warnings<'b>(
         &self,
         table: &'b Table,
         notes: impl Iterator<Item = Row<'b>>,
-        is_priced_lane: impl Fn(&str) -> bool,
+        is_taken_id: impl Fn(&str) -> bool,
     ) -> Vec<SheetError> {
+        let Wording {
+            item,
+            outcome,
+            rows,
+        } = self.wording;
         let subtitle_numbers = table.header_number()..self.last_row_number;
         let mut warnings = Vec::new();
         for row in table.title_rows().chain(notes) {
@@ -140,15 +177,15 @@ impl<'a> UnreadTextFinder<'a> {
                 let Some(text) = cell.as_text().filter(|text| !is_harmless(text)) else {
                     continue;
                 };
-                let subject = match split_tokens(text).find(|token| is_priced_lane(token)) {
-                    Some(id) => format!("lane {id:?} is"),
+                let subject = match split_tokens(text).find(|token| is_taken_id(token)) {
+                    Some(id) => format!("{item} {id:?} is"),
                     None if subtitle_numbers.contains(&row.number()) => {
-                        "the priced rows below it are".to_owned()
+                        format!("the {rows} below it are")
                     }
                     None => continue,
                 };
                 let message = format!(
-                    "{} is not interpreted, so {subject} bid regardless of it",
+                    "{} is not interpreted, so {subject} {outcome} regardless of it",
                     quote_text(text)
                 );
                 warnings.push(SheetError::at_cell(
@@ -160,4 +197,23 @@ impl<'a> UnreadTextFinder<'a> {
         }
         warnings
     }
+
+    /// Returns both kinds of warnings for a lane sheet or a roster, up to [`MAX_REMARK_COUNT`].
+    pub fn list_remarks(&self, table: &Table, is_taken_id: impl Fn(&str) -> bool) -> Vec<String> {
+        let mut warnings = self.list_note_warnings(table, table.note_rows(), is_taken_id);
+        warnings.extend(self.list_cell_warnings());
+        let further_count = warnings.len().saturating_sub(MAX_REMARK_COUNT);
+        let listed = warnings.iter().take(MAX_REMARK_COUNT);
+        let summary = format!("further texts that are not interpreted: {further_count}");
+        (listed.map(SheetError::to_string))
+            .chain((further_count > 0).then_some(summary))
+            .collect()
+    }
+}
+
+/// Returns the further cells of `row` that are about the whole row: notes, and cells without a title.
+pub(crate) fn list_remark_cells<'a>(
+    row: Row<'a>,
+) -> impl Iterator<Item = (Option<&'a Header>, &'a Cell)> {
+    (row.list_other_cells()).filter(|(header, _)| header.is_none_or(is_about_row))
 }

@@ -123,3 +123,22 @@ fn name_of_a_carrier_whose_id_is_a_code_is_accepted() {
         "cell A3",
     );
 }
+
+#[test]
+fn name_that_cannot_be_compared_is_reported_unless_the_sheet_has_the_own_id() {
+    let find_cell = |text: &str| {
+        let (manifest, carrier) = (create_manifest(&["CHI-DAL"]), create_carrier("MC-1"));
+        let sheet = tally_sheets::read_offers(&manifest, &carrier, text.as_bytes(), None);
+        sheet.expect(text).unverified_name?.cell
+    };
+    for (text, expected) in [
+        ("Company,lane,price\nAlder Haulage,CHI-DAL,1850", Some("A2")),
+        ("Carrier,Sterling\nlane,price\nCHI-DAL,1850", Some("B1")),
+        ("Carrier: Sterling\nlane,price\nCHI-DAL,1850", Some("A1")),
+        ("Carrier: Sterling (MC-1)\nlane,price\nCHI-DAL,1850", None),
+        ("Company,id,lane,price\nAlder,MC-1,CHI-DAL,1850", None),
+        ("Week 12\nlane,price\nCHI-DAL,1850", None),
+    ] {
+        assert_eq!(find_cell(text).as_deref(), expected, "{text}");
+    }
+}

@@ -436,13 +436,46 @@ fn marks_or_answers_on_some_priced_rows_need_a_known_subject() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an exclusion in unknown words is not recognized")]
-fn known_issue_exclusion_of_a_lane_or_carrier_in_unknown_words_is_refused() {
-    assert!(
-        count_lanes("HEADER,Notes\nL1,x,y,900,5,1,over my dead body").is_err()
-            && count_carriers("id,key,Notes\nMC-1,KEY,over my dead body").is_err(),
-        "known issue: an exclusion in unknown words is not recognized"
+fn note_in_unknown_words_about_a_lane_or_carrier_gets_a_warning() {
+    let list_lane_warnings = |rows: &str, options: &LaneOptions| {
+        let text = format!("{LANE_HEADER},Notes\n{rows}");
+        let mut warnings = read_lanes(text.as_bytes(), 256, options).unwrap().warnings;
+        warnings.retain(|warning| warning.contains("not interpreted"));
+        warnings
+    };
+    let rows = "L1,x,y,900,5,1,over my dead body\n,,,,,,Wishful thinking\nL2,x,z,900,5,1,";
+    assert_eq!(
+        list_lane_warnings(rows, &LaneOptions::default()),
+        [
+            "cell G3: \"Wishful thinking\" is not interpreted, so the lanes below it are offered regardless of it",
+            "cell G2: \"over my dead body\" is not interpreted, so lane \"L1\" is offered regardless of it"
+        ]
     );
+    let rows = String::from_iter((0..25).map(|id| format!("L{id},x,y,900,5,1,gate {id}b\n")));
+    let warnings = list_lane_warnings(&rows, &LaneOptions::default());
+    assert_eq!(
+        warnings[20..],
+        ["further texts that are not interpreted: 5"]
+    );
+    let options = LaneOptions {
+        omitted_columns: vec!["Notes".to_owned()],
+        ..LaneOptions::default()
+    };
+    assert_eq!(list_lane_warnings(&rows, &options), [""; 0]);
+
+    let key = crate::fixture::create_carrier("MC-1").public_key;
+    let list_roster_warnings = |status| {
+        let text = format!("id,key,status,Contact,Notes\nMC-1,{key},{status},Ann,decided against");
+        let sheet = tally_sheets::read_roster_sheet(text.as_bytes());
+        sheet.unwrap().warnings
+    };
+    assert_eq!(
+        list_roster_warnings(""),
+        [
+            "cell E2: \"decided against\" is not interpreted, so carrier \"MC-1\" is active regardless of it"
+        ]
+    );
+    assert_eq!(list_roster_warnings("active"), [""; 0]);
 }
 
 #[test]

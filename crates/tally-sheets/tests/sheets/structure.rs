@@ -631,14 +631,14 @@ fn lane_whose_id_starts_like_a_total_is_not_ignored() {
     }
 }
 
-/// The two rows differ only in what their labels mean.
 #[test]
-#[should_panic(expected = "known issue: a lane without a route is taken for a total")]
-fn known_issue_lane_without_a_route_is_not_taken_for_a_total() {
-    let read_row = |label| count_lanes(&format!("HEADER\nL1,x,y,900,5,1\n{label},,,900,,"));
-    assert_eq!(read_row("Total cost"), Ok(1));
-    assert!(
-        read_row("Total Fuels").is_err(),
-        "known issue: a lane without a route is taken for a total"
+fn lane_without_a_route_is_not_taken_for_a_total() {
+    let read_row = |label| count_lanes(&format!("HEADER\nL1,Reno,y,900,5,1\n{label},,,900,,"));
+    for label in ["Total cost", "Average min price (USD)", "Subtotal Reno"] {
+        assert_eq!(read_row(label), Ok(1), "{label}");
+    }
+    assert_error_contains(
+        read_row("Total Fuels"),
+        "A3: this may be an incomplete lane",
     );
 }
