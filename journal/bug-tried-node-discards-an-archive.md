@@ -13,8 +13,7 @@ For those, a trial is now compared with the source's rate since the last trial, 
 
 **Cost.** A temporary file for each copy, each within the size limit. A slow source keeps its share of the link, which is under a quarter of the faster copy's.
 
-**Open.** A false source that is chosen first, and is at least a quarter as fast as the others, is left only when a true copy fits into a trial, or at the size limit.
-That takes about 8 to 16 times the download. Always keeping a second copy would double every long download's traffic. Expected failure: `known_issue_fast_false_source_is_left_within_four_times_the_download`.
+A false source that was chosen first, and was at least a quarter as fast as the others, still cost 8 to 16 times the download. [The streaming audit](streaming-audit.md) leaves it at its first fault.
 
 **Tests.** `faster_false_archive_of_a_tried_node_does_not_stop_the_download` and `tried_node_continues_beside_a_source_that_was_fast_only_at_first` in `tally-client`.
 

@@ -49,8 +49,5 @@ node closes an idle admin connection after 20 s. A test reproduces that failure,
 
 ## What remains
 
-- One download reads one shard at a time, and the coordinator hashes every remote batch again. The index of a public archive reads all batches over the links, where each shard could send 40 bytes a bid.
-  Neither was measured above 60,000 bids, or between separate machines.
-- A coordinator with a new disk audits the whole archive, although only its own records are in doubt.
 - A slot restores no documents of an expired round, so a replaced further machine lacks that round's terms and result.
 - While a firm that missed a key generation runs every shard on its coordinator, the earlier rounds on its further machines are not served.

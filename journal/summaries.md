@@ -64,7 +64,6 @@ and their cause is not known. The node also reported a stall of its API then, so
 
 **Can the checks fail?** With a certified summary that does not replace a forged draft, and with drafts that count as complete, `malicious_machines_change_no_total` fails each time.
 
-**The plan is still one record.** A node reads all of it for each document of an ended round that it has not cached, and adds up the answers again for the standings,
-the totals and the public archive. Storing the declarations in a file of their own, with their sums, would end both.
+**The plan was one record,** which a node read for each document of an ended round. It now has [two](declarations-at-tenfold.md).
 
 **Snapshots were left alone.** A shard of Tenfold takes one for every 960,000 bids, which change nearly every lane ([execution costs](execution-costs.md#snapshots)).

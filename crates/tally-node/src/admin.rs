@@ -35,6 +35,7 @@ use tally_protocol::{
 use tally_replica::BatchSource;
 
 use crate::api::Api;
+use crate::backfill::list_stored_rounds;
 use crate::http::{Connection, HttpError, HttpResult, refuse_unknown_route};
 use crate::inbox::Priority;
 pub use crate::machine_status::{MachineReport, MachineStatus, ShardStatus};
@@ -111,7 +112,7 @@ impl Admin {
         Ok(DiskStatus {
             key_available_bytes: get_available_bytes(&self.key_directory)?,
             data_available_bytes: get_available_bytes(&self.data_directory)?,
-            stored_rounds: self.api.inventory.list_stored_rounds()?,
+            stored_rounds: list_stored_rounds(&self.api.inventory)?,
         })
     }
 }

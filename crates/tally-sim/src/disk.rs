@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, CertifiedRound, Checkpoint, RoundId};
+use tally_protocol::{Certificate, CertifiedRound, Checkpoint, PublishedEnding, RoundId};
 use tally_replica::{
     ArchivePlan, Batch, BatchId, BatchSource, CacheKey, Commit, Directory, EncodedPlan,
     StoredState, Write,
@@ -24,6 +24,7 @@ enum Change {
     Write(RoundId, Write),
     ShardKey(RoundId),
     EndRound(Box<Certificate<Checkpoint>>),
+    Ending(Box<PublishedEnding>),
 }
 
 /// The durable files of one round.
@@ -42,6 +43,8 @@ pub(crate) struct RoundFiles {
     current_votes: Vec<Bytes>,
     pub(crate) secrets: Option<Zeroizing<Vec<u8>>>,
     pub(crate) has_shard_key: bool,
+    pub(crate) checkpoint: Option<Certificate<Checkpoint>>,
+    pub(crate) ending: Option<PublishedEnding>,
 }
 
 impl RoundFiles {
@@ -72,6 +75,25 @@ impl RoundFiles {
     pub(crate) fn read_archive_plan(&self) -> Option<ArchivePlan> {
         let plan = self.archive_plan.as_ref()?.decode();
         Some(plan.expect("the stored plan is an encoded ArchivePlan"))
+    }
+
+    /// Returns the plan of the whole archive that `checkpoint` ends, if each of its batches was stored.
+    pub(crate) fn read_whole_plan(&self, checkpoint: &Checkpoint) -> Option<ArchivePlan> {
+        self.read_archive_plan().filter(|plan| {
+            plan.is_final(checkpoint)
+                && (plan.shard.is_some() || !plan.records.is_empty())
+                && plan.list_batches().iter().all(|id| self.has_batch(id))
+        })
+    }
+
+    /// Returns what a replica needs to execute the log again.
+    pub(crate) fn read_log_state(&self) -> StoredState {
+        StoredState {
+            batches: self.batch_order.clone(),
+            commits: self.commits.clone(),
+            archive_plan: self.read_archive_plan(),
+            ..StoredState::default()
+        }
     }
 
     pub(crate) fn has_commit(&self, height: u64) -> bool {
@@ -133,14 +155,12 @@ impl Disk {
         let files = self.rounds.entry(round).or_default();
         StoredState {
             checkpoints: self.checkpoints.clone(),
-            batches: files.batch_order.clone(),
-            commits: files.commits.clone(),
             uptimes: files.uptimes.clone(),
             omissions: files.omissions.clone(),
             announcements: files.announcements.clone(),
-            archive_plan: files.read_archive_plan(),
             votes: files.iterate_vote_records().cloned().collect(),
             secrets: files.secrets.clone(),
+            ..files.read_log_state()
         }
     }
 
@@ -164,7 +184,26 @@ impl Disk {
     }
 
     pub(crate) fn current_cache(&mut self) -> &mut Cache {
-        &mut self.rounds.entry(self.round).or_default().cache
+        self.get_cache(self.round)
+    }
+
+    pub(crate) fn get_cache(&mut self, round: RoundId) -> &mut Cache {
+        &mut self.rounds.entry(round).or_default().cache
+    }
+
+    /// Durably stores a file of the ended `round`.
+    pub(crate) fn restore_file(&mut self, round: RoundId, write: Write) {
+        self.record_change(Directory::Data, Change::Write(round, write));
+    }
+
+    pub(crate) fn restore_checkpoint(&mut self, checkpoint: Certificate<Checkpoint>) {
+        for directory in DIRECTORIES {
+            self.record_change(directory, Change::EndRound(checkpoint.clone().into()));
+        }
+    }
+
+    pub(crate) fn restore_ending(&mut self, ending: PublishedEnding) {
+        self.record_change(Directory::Data, Change::Ending(ending.into()));
     }
 
     /// Returns the cache of a random round.
@@ -227,9 +266,7 @@ impl Disk {
 
     /// Stores the certificate, and erases the round's secrets and vote logs.
     pub(crate) fn end_round(&mut self, certificate: Certificate<Checkpoint>) {
-        for directory in DIRECTORIES {
-            self.record_change(directory, Change::EndRound(certificate.clone().into()));
-        }
+        self.restore_checkpoint(certificate);
         let erasure = Write::Secrets(Zeroizing::default());
         for write in [Write::RotateVotes, Write::RotateVotes, erasure] {
             self.record_change(Directory::Key, Change::Write(self.round, write));
@@ -316,8 +353,13 @@ impl Disk {
         match change {
             Change::Write(round, write) => self.rounds.entry(round).or_default().apply_write(write),
             Change::ShardKey(round) => self.rounds.entry(round).or_default().has_shard_key = true,
+            Change::Ending(ending) => {
+                let round = ending.checkpoint.statement.round;
+                self.rounds.entry(round).or_default().ending = Some(*ending);
+            }
             Change::EndRound(certificate) => {
                 let round = certificate.statement.round;
+                self.rounds.entry(round).or_default().checkpoint = Some(*certificate.clone());
                 if self
                     .checkpoints
                     .last()

@@ -2,14 +2,12 @@
 
 use tally_history::LogId;
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Answers, NodeId, RoundId, SigningKey};
+use tally_protocol::{Answers, RoundId, SigningKey};
 use tally_replica::{
-    BatchSource, Driver, EndedItems, Event, ReceivedItems, Request, StoredOutcomes,
-    refuse_cancelled_items,
+    Driver, EndedItems, Event, ReceivedItems, Request, StoredOutcomes, refuse_cancelled_items,
 };
 
 use crate::Violation;
-use crate::disk::RoundFiles;
 use crate::fixture::derive_host_key;
 use crate::simulation::Simulation;
 use crate::topology::HostId;
@@ -76,56 +74,26 @@ impl Simulation<'_> {
         }
     }
 
-    /// In place of a backfill, a node without the outcomes reads those of a peer that it reaches.
     fn read_answers(
         &self,
         id: HostId,
         key: Option<&SigningKey>,
         request: &Request,
     ) -> Option<Answers> {
-        let record = self.checker.get_round(get_round(request));
-        let (round, checkpoint) = (record.round.as_ref()?, record.checkpoint.as_ref()?);
-        let load = |holder: NodeId| {
-            let files = self.hosts[id.with_node(holder)]
-                .disk
-                .get_files(round.id())?;
-            let plan = files.read_archive_plan()?;
-            let outcomes = StoredOutcomes::load(files, &plan)?;
-            (plan.is_final(&checkpoint.statement)).then_some((files, plan, outcomes))
-        };
-        let is_reachable = |peer: &NodeId| {
-            self.hosts[id.with_node(*peer)].is_running
-                && !self.has_fault(id.log, |fault| fault.blocks_link(*peer, id.node))
-        };
-        let peers = self.scenario.get_honest_nodes();
-        let holders = [id.node]
-            .into_iter()
-            .chain(peers.iter().filter(is_reachable));
-        let holders = Vec::from_iter(holders.filter_map(load));
-        let sources = Vec::from_iter(holders.iter().map(|(files, ..)| *files as &dyn BatchSource));
-        let is_complete =
-            |outcomes: &StoredOutcomes, sources: &[_]| outcomes.has_every_certificate(sources);
-        // A backfill takes each certificate from any peer, so a peer that has them all is the closest model.
-        let (source, plan, outcomes) = (holders.into_iter())
-            .filter(|(.., outcomes)| is_complete(outcomes, &sources))
-            .min_by_key(|(files, _, outcomes)| {
-                (
-                    !outcomes.has_every_block(),
-                    !is_complete(outcomes, &[*files]),
-                )
-            })
-            .or_else(|| load(id.node))?;
-        let load_received = |files: &RoundFiles| {
-            ReceivedItems::load(files, &plan, &files.batch_order, &files.omissions)
-        };
-        let own_files = self.hosts[id].disk.get_files(round.id());
+        let round = self.checker.get_round(get_round(request)).round.as_ref()?;
+        let files = self.hosts[id].disk.get_files(round.id())?;
+        let plan = files.read_whole_plan(&files.checkpoint.as_ref()?.statement)?;
+        let outcomes = StoredOutcomes::load_intact_blocks(files, &plan);
+        if outcomes.is_empty() && !outcomes.has_every_accepted_item() {
+            return None;
+        }
         let ended = EndedItems {
             round,
             committee: self.checker.get_committee(round.id(), id.log),
             key,
             outcomes: &outcomes,
-            source,
-            received: &own_files.map(load_received).unwrap_or_default(),
+            source: files,
+            received: &ReceivedItems::load(files, &plan, &files.batch_order, &files.omissions),
         };
         Some(match request {
             Request::Submit(submission) => {

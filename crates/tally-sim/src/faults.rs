@@ -286,6 +286,7 @@ impl Simulation<'_> {
             .disk
             .choose_cache(&mut self.random);
         self.reset_seams(id);
+        self.backfills.stop_host(id);
         let host = &mut self.hosts[id];
         host.stop_replica();
         host.disk.lose_power(&mut self.random);

@@ -12,7 +12,7 @@ use tally_replica::{
     Policy, Replica, SearchLimits, ShardReplica, get_current_round,
 };
 
-use crate::checker::{ObservedNode, require};
+use crate::checker::{ObservedNode, count_lost_outcomes, require};
 use crate::disk::{DIRECTORIES, Disk};
 use crate::fixture::{MIN_BIDS, derive_host_key, get_node_key, to_wall_time};
 use crate::malicious::Behaviour;
@@ -35,6 +35,7 @@ pub(crate) enum HostTask {
     Receive(NodeId, Envelope),
     Disconnect(NodeId),
     Poll,
+    PollBackfill,
     FinishSync {
         generation: u64,
         directory: Directory,
@@ -225,6 +226,7 @@ impl Simulation<'_> {
             });
         }
         self.schedule_poll(id, time);
+        self.start_backfill(id);
     }
 
     fn start_replica(
@@ -279,11 +281,15 @@ impl Simulation<'_> {
                         .schedule_at(end, Task::Host(id, HostTask::Receive(sender, envelope)));
                     return Ok(());
                 }
+                if let Message::BackfillRequest(_) | Message::BackfillReply(_) = envelope.message {
+                    return self.receive_backfill_message(id, sender, envelope);
+                }
                 self.checker.observe_arrival(id, &envelope);
                 if self.accept_message(id, sender, &envelope)? {
                     self.queue_event(id, Event::Message(sender, envelope));
                 }
             }
+            HostTask::PollBackfill => self.poll_backfill(id)?,
             HostTask::Disconnect(peer) => self.queue_event(id, Event::Disconnected(peer)),
             HostTask::Poll if host.poll_time == Some(time) => self.poll_replica(id)?,
             HostTask::FinishSync {
@@ -426,6 +432,9 @@ impl Simulation<'_> {
                 }
                 self.checker
                     .observe_durable_batches(id, &mut host.disk, self.queue.now());
+                if !host.is_malicious {
+                    count_lost_outcomes(&host.disk, &certificate.statement, &mut self.report);
+                }
                 host.disk.end_round(certificate);
                 host.stop_replica();
                 host.boot_time = boot_time;

@@ -13,6 +13,7 @@
 //! # Ok::<(), tally_sim::Violation>(())
 //! ```
 
+mod backfill;
 mod cache;
 mod carriers;
 mod checker;

@@ -93,9 +93,10 @@ pub struct Report {
     pub readmission_count: u64,
     /// The number of submissions that preceded another in one request.
     pub pipelined_count: u64,
-    /// The number of nodes that have the whole archive of a result, but not all of its outcomes.
+    /// How often a node had the whole archive of a result but not all of its outcomes, as it left that
+    /// round or restarted later.
     pub lost_outcome_count: u64,
-    /// The number of those that have its outcomes, but not all of their certificates.
+    /// How often it had those outcomes, but not all of their certificates.
     pub lost_certificate_count: u64,
     /// The number of accepted claims.
     pub claim_count: u64,

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tally_history::{LogId, VERDICT_TIMEOUT};
-use tally_protocol::{Committee, NodeId};
+use tally_protocol::{Committee, NodeId, NodeSet};
 
+use crate::backfill::Backfills;
 use crate::carriers::{CarrierTask, Carriers};
 use crate::checker::Checker;
 use crate::exchange::{Exchange, ExchangeTask};
 use crate::faults::FaultSchedule;
-use crate::fixture::{add_offset, create_committee, to_wall_time};
+use crate::fixture::{add_offset, create_committee, get_round_id, to_wall_time};
 use crate::host::HostTask;
 use crate::malicious::FirmMemory;
 use crate::network::InboundLink;
@@ -25,6 +26,9 @@ use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigge
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// The same while workers are slowed. Verifying 4,800 bids again at 3 s a job takes about 100 s.
 const SLOW_WORKER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
+
+/// How long a run waits for backfill. That gives an absent peer a minute, and is within `PROGRESS_TIMEOUT`.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(80);
 
 /// Something that happens at a scheduled time.
 pub(crate) enum Task {
@@ -45,6 +49,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) random: Random,
     pub(crate) queue: EventQueue<Task>,
     pub(crate) hosts: Hosts,
+    pub(crate) backfills: Backfills,
     pub(crate) links: BTreeMap<MachineId, InboundLink>,
     /// One for each shard's host.
     pub(crate) seams: BTreeMap<HostId, Seam>,
@@ -68,6 +73,7 @@ impl<'a> Simulation<'a> {
             random: Random::seed_from_u64(scenario.seed),
             queue: EventQueue::new(),
             hosts: Hosts::new(scenario),
+            backfills: Backfills::new(scenario.seed),
             links: BTreeMap::new(),
             seams: (scenario.list_hosts().into_iter())
                 .filter(|id| id.log != LogId::Control)
@@ -117,6 +123,12 @@ impl<'a> Simulation<'a> {
                 }
             }
         }
+        let has_faults = self.faults.iterate_active(self.scenario).next().is_some();
+        if self.report.blocked_round_count == 0 && !has_faults {
+            self.checker.check_restored_rounds(&self.hosts)?;
+            (self.report.case_counts)
+                .insert("skipped_round_is_restored", self.report.skipped_round_count);
+        }
         self.checker.check_rounds(
             &self.hosts,
             &self.carriers.into_submissions(&mut self.report),
@@ -161,6 +173,17 @@ impl<'a> Simulation<'a> {
                 .iter()
                 .all(|host| host.is_malicious || host.has_ended(round_count))
             && (self.carriers.is_idle() || self.now() > self.progress_time + VERDICT_TIMEOUT)
+            && (self.list_unready_nodes().is_empty()
+                || self.now() > self.progress_time + BACKFILL_TIMEOUT)
+    }
+
+    /// Returns the honest firms that still restore a part of some round.
+    fn list_unready_nodes(&self) -> NodeSet {
+        let end = get_round_id(self.scenario.rounds.len());
+        let nodes = self.scenario.get_honest_nodes().iter();
+        nodes
+            .filter(|node| !self.backfills.is_ready(*node, end))
+            .collect()
     }
 
     pub(crate) fn now(&self) -> Duration {
@@ -194,7 +217,10 @@ impl<'a> Simulation<'a> {
                     self.schedule_amendments(round_index, to_wall_time(time, 0));
                 }
                 Milestone::Result => self.schedule_claims(round_index),
-                Milestone::Checkpoint => self.end_faults_of_skipped_milestones(round_index),
+                Milestone::Checkpoint => {
+                    self.end_faults_of_skipped_milestones(round_index);
+                    (self.scenario.list_hosts().into_iter()).for_each(|id| self.start_backfill(id));
+                }
                 _ => {}
             }
         }

@@ -323,8 +323,7 @@ fn damage_that_a_read_finds_is_repaired_from_peers() {
 
 /// The audit verifies every bid again, which takes minutes in a full round.
 #[test]
-#[should_panic(expected = "known issue: a node audits the bids that it has verified")]
-fn known_issue_node_that_missed_only_the_claims_audits_the_whole_archive() {
+fn node_that_missed_only_the_claims_restores_the_archive_without_an_audit() {
     let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
     let wait_for_archive = |workspace: &Workspace| {
         wait_until(|| {
@@ -346,6 +345,6 @@ fn known_issue_node_that_missed_only_the_claims_audits_the_whole_archive() {
         !workspace
             .read_text("node-1.log")
             .contains("auditing a peer's archive"),
-        "known issue: a node audits the bids that it has verified"
+        "the node audits the bids that it has verified"
     );
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tally_backfill::Store;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Answer, Answers, Committee, PublishedEnding, RoundId, SigningKey};
 use tally_replica::{EndedItems, ReceivedItems, Request, StoredOutcomes, refuse_cancelled_items};

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_backfill::ShardUpdate;
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::encoding::encode;
 use tally_protocol::{RoundId, ShardIndex};
@@ -12,7 +13,6 @@ use super::Api;
 use super::participation::count_bids;
 use super::shard_batches::BatchQuery;
 use super::sources::create_unavailable_error;
-use crate::backfill::ShardUpdate;
 use crate::http::{HttpError, HttpResult};
 use crate::network::run_blocking;
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bytes::Bytes;
 use futures_util::future::join_all;
+use tally_backfill::{ShardState, ShardUpdate};
 use tally_protocol::encoding::encode;
 use tally_protocol::{Manifest, ShardIndex};
 use tokio::runtime::Handle;
@@ -13,7 +15,6 @@ use tokio::sync::mpsc;
 use super::Api;
 use super::archive_stream::Source;
 use super::shard_requests::ShardQuery;
-use crate::backfill::{ShardState, ShardUpdate};
 use crate::http::HttpResult;
 use crate::network::run_blocking;
 
@@ -101,7 +102,7 @@ impl Api {
         }
         let (weak_api, runtime) = (Arc::downgrade(&self), Handle::current());
         self.inventory.shard_reader.get_or_init(|| {
-            Box::new(move |(plan, checkpoint, batches), write_chunk| {
+            Box::new(move |(plan, checkpoint, batches)| {
                 let api = weak_api.upgrade().context("the node is stopping")?;
                 let source = Source {
                     round: checkpoint.statement.round,
@@ -114,9 +115,13 @@ impl Api {
                 let (sender, mut chunks) = mpsc::channel(1);
                 // A shutdown of the runtime cancels the task, and so ends both waits.
                 let task = runtime.spawn(api.send_archive(source, sender));
-                std::iter::from_fn(|| chunks.blocking_recv())
-                    .try_for_each(|chunk| write_chunk(&chunk))?;
-                (runtime.block_on(task)?).map_err(|error| anyhow!(error.0.message))
+                let runtime = runtime.clone();
+                let check_end = move || {
+                    let result = runtime.block_on(task)?.map(|()| Bytes::new());
+                    result.map_err(|error| anyhow!(error.0.message))
+                };
+                let chunks = std::iter::from_fn(move || chunks.blocking_recv().map(Ok));
+                Ok(Box::new(chunks.chain(std::iter::once_with(check_end))))
             })
         });
         loop {

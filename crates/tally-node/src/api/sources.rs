@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tally_backfill::Store;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{

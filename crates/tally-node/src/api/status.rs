@@ -17,6 +17,7 @@ use tokio::sync::{Notify, watch};
 use super::Api;
 use super::representation::{accepts_gzip, compress, describe_encoding};
 use super::requests::{WaitParameters, WaitQuery, get_max_wait};
+use crate::backfill::list_ended_rounds;
 use crate::http::{HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::metrics::Metrics;
@@ -155,7 +156,7 @@ impl Api {
         if self.firm.is_coordinator() {
             status.missing_archives = self.inventory.list_missing();
             status.missing_awards = self.inventory.list_missing_awards();
-            status.ended_rounds = self.inventory.list_ended_rounds();
+            status.ended_rounds = list_ended_rounds(&self.inventory);
             status.lacks_succession_key = self.storage.lacks_succession_key();
         } else {
             self.firm.hide_shard_progress(&mut status);

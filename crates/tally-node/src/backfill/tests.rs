@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use tally_protocol::encoding::encode;
@@ -11,10 +11,12 @@ use tally_protocol::key_file::read_key_file;
 use tally_protocol::{Certificate, Checkpoint};
 use tally_replica::{ArchivePlan, StoredOutcomes};
 
-use super::protocol::{Reply, Request};
-use super::server::Server;
 use super::*;
 use crate::storage::PlanScope;
+use crossbeam_channel::unbounded;
+use tally_backfill::Store;
+use tally_backfill::protocol::{ArchiveState, Query, Reply, Request};
+use tally_protocol::{Committee, RoundId, SigningKey, Timestamp};
 
 const ROUND: RoundId = RoundId(1);
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
@@ -425,7 +427,7 @@ fn plan_limit_grows_only_with_the_certified_bids() {
         .unwrap()
         .unwrap();
     let get_limit =
-        |plan: &ArchivePlan| super::restore::get_max_plan_size(&source.committee, &encode(plan));
+        |plan: &ArchivePlan| tally_backfill::get_max_plan_size(&source.committee, &encode(plan));
     assert!(get_limit(&plan).unwrap() > 256 << 20);
     Arc::make_mut(plan.result.as_mut().unwrap()).lanes[0]
         .bids
@@ -483,8 +485,15 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
         _ => {}
     });
     wait_until(|| target.find_pending().is_none());
-    let summary = target.get_round_state(ROUND).unwrap().summary;
-    assert!(summary.outcomes.unwrap().is_complete);
+    let request = Request {
+        nonce: 0,
+        round: ROUND,
+        query: Query::Report,
+    };
+    let Reply::Report(report) = Server::default().answer_request(&target, &request) else {
+        panic!("the reply is no report");
+    };
+    assert!(report.summary.outcomes.unwrap().is_complete);
 }
 
 #[test]
@@ -529,7 +538,7 @@ fn node_that_may_have_signed_a_checkpoint_declares_no_abandonment() {
         (successor.storage.declare_abandonment(round, Timestamp(0))).unwrap();
         successor.storage.get_abandonment(round)
     });
-    assert_eq!(states, [None, Some(crate::storage::Abandonment::Declared)]);
+    assert_eq!(states, [None, Some(tally_backfill::Abandonment::Declared)]);
 }
 
 #[test]
@@ -566,7 +575,7 @@ fn part_of_a_round_that_a_weak_quorum_has_deleted_is_deleted() {
         (storage.delete_expired_rounds(period, crate::get_wall_time())).unwrap();
         storage.has_batches(ROUND).unwrap()
     };
-    target.storage.mark_expired(ROUND).unwrap();
+    target.storage.mark_expired(ROUND, false).unwrap();
     assert!(has_bids_after(Duration::ZERO));
     target.storage.unmark_expired(ROUND).unwrap();
     let _backfill = start_backfill(source, &target, |reply| {
@@ -655,7 +664,7 @@ fn lost_summaries_keep_the_ending_of_an_expired_round_pending() {
     source.storage.mark_exported(ROUND, "elsewhere").unwrap();
     let deletion = (source.storage).delete_expired_rounds(Duration::ZERO, Timestamp(0) + CENTURY);
     assert!(deletion.unwrap());
-    source.update_state(ROUND);
+    source.reinspect_round(ROUND);
     let is_lost =
         |reply: &Reply| matches!(reply, Reply::Report(report) if report.summary.has_ending);
     run_backfill_with_lost_replies(source, &target, is_lost, |_| {});
@@ -707,7 +716,7 @@ fn lost_replies_keep_the_manifest_of_an_abandoned_round_pending() {
         file.first_round = RoundId(3);
         open_inventory(root, &Committee::new(file).unwrap(), &identity)
     });
-    let state = crate::storage::Abandonment::Confirmed;
+    let state = tally_backfill::Abandonment::Confirmed;
     (source.storage.store_abandonment(round, state, Timestamp(0))).unwrap();
     source.list_rounds().for_each(|id| source.inspect_round(id));
     std::fs::remove_dir_all(roots[1].join("data/round-2")).unwrap();

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use borsh::{BorshDeserialize, BorshSerialize};
+use tally_backfill::{Abandonment, Store};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{RoundId, Timestamp};
 
@@ -15,17 +15,6 @@ use super::files::{PathContext, Series, allow_missing, check_existence};
 use super::record::RecordCodec;
 
 pub(super) const FILE_PREFIX: &str = "abandoned";
-
-/// What a node knows about an earlier committee's round of which it has no checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Abandonment {
-    /// This node has left the round while it was open. It may have ended on other nodes.
-    Declared,
-    /// So many nodes have left it that it cannot have ended, or a quorum of operators says that it has not.
-    Confirmed,
-    /// Its operator has set `unfinished_round`. That is reported to peers, and never stored.
-    Asserted,
-}
 
 /// By round, the state and the wall time at which this node first stored one.
 pub(super) type Abandonments = BTreeMap<RoundId, (Abandonment, Timestamp)>;
@@ -118,10 +107,6 @@ impl Storage {
             stored => stored?.0,
         };
         self.can_be_abandoned(round).then_some(state)
-    }
-
-    pub fn is_abandoned(&self, round: RoundId) -> bool {
-        self.get_abandonment(round) == Some(Abandonment::Confirmed)
     }
 
     /// Returns the start of the retention period of `round`, if it is abandoned.

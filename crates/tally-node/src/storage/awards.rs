@@ -57,7 +57,7 @@ pub(crate) struct AwardStore {
     pub max_notice_size: usize,
     /// Whether the openings are stored. From then on the notices are served, and never change.
     is_published: RwLock<bool>,
-    verifier: AwardVerifier,
+    pub(super) verifier: AwardVerifier,
     /// The carriers whose notice this store has written since its last sync. A power loss or a failed
     /// sync may have dropped a part of any other.
     written: Mutex<BTreeSet<CarrierIndex>>,

@@ -4,10 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Certificate, Checkpoint, PublishedEnding, RoundId};
-use tally_replica::{ArchivePlan, BatchSource};
+use tally_protocol::{PublishedEnding, RoundId};
 
-use super::PlanScope;
 use super::Storage;
 use super::cache::BLOCK_COUNT_FILE_NAME;
 use super::files::create_directory;
@@ -15,17 +13,6 @@ use super::files::create_directory;
 impl Storage {
     fn get_ending_path(&self, round: RoundId) -> PathBuf {
         self.data_rounds.get_path(round.0).join("ending")
-    }
-
-    /// Like [`Self::read_final_plan`], but the plan of a cancelled round need not list its records.
-    pub fn read_documents(
-        &self,
-        round: RoundId,
-    ) -> Result<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
-        let stored = self
-            .read_archive_plan(round, PlanScope::Whole)?
-            .zip(self.get_checkpoint(round));
-        Ok(stored.filter(|(plan, checkpoint)| plan.has_documents(&checkpoint.statement)))
     }
 
     fn get_block_count_path(&self, round: RoundId) -> PathBuf {
@@ -66,32 +53,5 @@ impl Storage {
         let _guard = self.ending_lock.lock();
         create_directory(&self.data_rounds.get_path(round.0))?;
         (self.codec).replace_single_record(&self.get_ending_path(round), &encode_versioned(ending))
-    }
-
-    /// Selects the ending from the records of the archive, unless one of them is missing.
-    pub(super) fn derive_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
-        if self.shard.is_some() {
-            return Ok(None);
-        }
-        Ok(self
-            .open_ended_round(round, PlanScope::Head)?
-            .and_then(|stored| {
-                let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
-                let batches = batches.collect::<Option<Vec<_>>>()?;
-                let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
-                Some(PublishedEnding::new(
-                    &self.get_chain(),
-                    stored.checkpoint,
-                    records,
-                ))
-            }))
-    }
-
-    /// Returns the stored ending, or else that of the archive.
-    pub fn find_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
-        match self.read_ending(round)? {
-            None => self.derive_ending(round),
-            stored => Ok(stored),
-        }
     }
 }

@@ -1,16 +1,15 @@
 //! Reads the rounds that have ended, and writes the ones that are restored from peers.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
+use tally_backfill::ReadFailures;
+use tally_protocol::{Certificate, Checkpoint, RoundId};
 use tally_replica::{
-    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, ReceivedItems, StoredState,
+    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, CacheWrite, ReceivedItems, StoredState,
 };
 
 use super::batches::BatchWriter;
@@ -25,14 +24,14 @@ pub(crate) struct RoundFiles {
     pub batches: Arc<BatchIndex>,
     pub cache: Cache,
     round: RoundId,
-    damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
+    read_failures: Arc<ReadFailures>,
 }
 
 impl BatchSource for RoundFiles {
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
         let batch = self.batches.read_batch(id);
         if batch.is_none() && self.batches.contains(id) {
-            self.damaged_rounds.lock().insert(self.round);
+            self.read_failures.damaged_rounds.lock().insert(self.round);
         }
         batch
     }
@@ -46,18 +45,27 @@ impl BatchSource for RoundFiles {
     }
 }
 
-/// A round that has ended, and of whose archive every batch is stored.
-pub(crate) struct EndedRound {
-    pub plan: ArchivePlan,
-    pub checkpoint: Certificate<Checkpoint>,
-    pub files: Arc<RoundFiles>,
+impl tally_backfill::RoundFiles for RoundFiles {
+    fn write_cache(&self, write: CacheWrite) -> Result<()> {
+        self.cache.write(write)
+    }
+
+    fn sync_cache(&self) -> Result<()> {
+        self.cache.sync()
+    }
+
+    fn check_cache_reads(&self) -> Result<()> {
+        self.cache.check_reads()
+    }
 }
+
+pub(crate) type EndedRound = tally_backfill::EndedRound<RoundFiles>;
 
 /// An attempt to complete a round's archive. Dropping it unfinished deletes the batches that it added.
 pub(crate) struct Restoration<'a> {
     storage: &'a Storage,
     round: RoundId,
-    pub batches: Arc<BatchIndex>,
+    batches: Arc<BatchIndex>,
     writer: BatchWriter,
     /// The segments to keep, unless all are kept.
     earlier_segments: Option<Vec<PathBuf>>,
@@ -77,17 +85,6 @@ impl Storage {
         Ok(plan
             .filter(|plan| plan.is_final(&checkpoint.statement))
             .zip(Some(checkpoint)))
-    }
-
-    /// Durably stores the verified `plan` of the round that `checkpoint` ended at `end_time`.
-    pub fn store_final_plan(
-        &self,
-        plan: &ArchivePlan,
-        checkpoint: Certificate<Checkpoint>,
-        end_time: Timestamp,
-    ) -> Result<()> {
-        self.store_plan(checkpoint.statement.round, plan)?;
-        self.end_round(checkpoint, end_time)
     }
 
     /// Durably stores the verified `plan` of `round`, which must not be the current one.
@@ -137,24 +134,14 @@ impl Storage {
             batches,
             cache: self.open_cache(round, self.codec)?,
             round,
-            damaged_rounds: self.damaged_rounds.clone(),
+            read_failures: self.read_failures.clone(),
         })
-    }
-
-    /// Returns the ended rounds in which a read has found a damaged batch since their last restoration.
-    pub fn list_damaged_rounds(&self) -> Vec<RoundId> {
-        self.damaged_rounds.lock().iter().copied().collect()
-    }
-
-    /// Removes `round` from [`Self::list_damaged_rounds`].
-    pub fn clear_damage(&self, round: RoundId) {
-        self.damaged_rounds.lock().remove(&round);
     }
 
     /// Has `round` inspected again, because a read has found a part of it missing.
     pub fn report_suspect_round(&self, round: RoundId) {
         if round < self.get_current_round() {
-            self.suspect_rounds.lock().insert(round);
+            self.read_failures.suspect_rounds.lock().insert(round);
         }
     }
 
@@ -167,14 +154,6 @@ impl Storage {
             self.report_suspect_round(round);
         }
         result
-    }
-
-    pub fn list_suspect_rounds(&self) -> Vec<RoundId> {
-        self.suspect_rounds.lock().iter().copied().collect()
-    }
-
-    pub fn clear_suspect_round(&self, round: RoundId) {
-        self.suspect_rounds.lock().remove(&round);
     }
 
     /// Returns what a replica needs to execute the log of `ended` again.
@@ -215,25 +194,20 @@ impl Storage {
     }
 }
 
-impl Restoration<'_> {
-    pub fn store_batches(&mut self, batches: Vec<Arc<Batch>>) -> Result<()> {
+impl tally_backfill::Restoration for Restoration<'_> {
+    fn get_batches(&self) -> Arc<dyn BatchSource + Send + Sync> {
+        self.batches.clone()
+    }
+
+    fn store_batches(&mut self, batches: Vec<Arc<Batch>>) -> Result<()> {
         batches
             .into_iter()
             .for_each(|batch| self.writer.append(batch));
         self.writer.sync()
     }
 
-    /// Makes the audited archive the one that this node serves.
-    pub fn finish(
-        mut self,
-        plan: &ArchivePlan,
-        checkpoint: Certificate<Checkpoint>,
-        end_time: Timestamp,
-    ) -> Result<()> {
+    fn finish(mut self) {
         self.earlier_segments = None;
-        self.storage.store_final_plan(plan, checkpoint, end_time)?;
-        self.storage.clear_damage(self.round);
-        Ok(())
     }
 }
 

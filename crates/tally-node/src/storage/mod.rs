@@ -4,6 +4,7 @@ mod abandonment;
 mod appender;
 mod award_checks;
 mod awards;
+mod backfill;
 mod batches;
 mod cache;
 mod chain;
@@ -35,20 +36,21 @@ use std::sync::{Arc, Weak};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+pub(crate) use tally_backfill::PlanScope;
+use tally_backfill::ReadFailures;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
     Certificate, Checkpoint, Committee, PublicKey, RoundId, ShardIndex, SigningKey, Timestamp,
 };
 use tally_replica::{ArchivePlan, StoredState, get_current_round};
 
-pub(crate) use self::abandonment::Abandonment;
 use self::abandonment::{Abandonments, read_abandonments};
 pub(crate) use self::awards::{AwardStore, PostError};
 pub(crate) use self::batches::BatchIndex;
 use self::batches::BatchWriter;
 pub(crate) use self::cache::Cache;
 use self::commits::CommitLog;
-pub(crate) use self::ended::{EndedRound, Restoration, RoundFiles};
+pub(crate) use self::ended::{EndedRound, RoundFiles};
 pub(crate) use self::files::replace_file;
 use self::files::{Series, create_directory};
 use self::handover::claim_directories;
@@ -79,15 +81,6 @@ impl Ending {
     fn round(&self) -> RoundId {
         self.checkpoint.statement.round
     }
-}
-
-/// How much of an archive plan is read.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum PlanScope {
-    /// All but the list of declarations, which is most of a large round's plan.
-    Head,
-    /// The plan counts as missing if that list is damaged.
-    Whole,
 }
 
 /// The current round's files, and what earlier runs stored in them.
@@ -128,9 +121,7 @@ pub(crate) struct Storage {
     retention_lock: Mutex<()>,
     /// Whether a quorum has been seen to run the committee.
     is_confirmed: AtomicBool,
-    damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
-    /// The rounds of which a read has found a part missing since their last inspection.
-    suspect_rounds: Mutex<BTreeSet<RoundId>>,
+    read_failures: Arc<ReadFailures>,
     suspect_awards: Arc<Mutex<BTreeSet<RoundId>>>,
     _locks: [DirectoryLock; 2],
 }
@@ -196,8 +187,7 @@ impl Storage {
             ending_lock: Mutex::default(),
             retention_lock: Mutex::default(),
             is_confirmed: AtomicBool::new(false),
-            damaged_rounds: Arc::default(),
-            suspect_rounds: Mutex::default(),
+            read_failures: Arc::default(),
             suspect_awards: Arc::default(),
             _locks: locks,
         };

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::MutexGuard;
 use serde::{Deserialize, Serialize};
+use tally_backfill::Store;
 use tally_protocol::api::encode_base64;
 use tally_protocol::{RoundId, Timestamp};
 
@@ -75,17 +75,12 @@ impl Storage {
         self.data_rounds.get_path(round.0).join("expired")
     }
 
-    /// Records that enough peers have exported the archive of `round` for this node not to need it.
-    pub fn mark_expired(&self, round: RoundId) -> Result<()> {
+    /// Records that this node does not need the archive of `round`. With `has_honest_exporter`, retention
+    /// deletes the part of it that this node has.
+    pub fn mark_expired(&self, round: RoundId, has_honest_exporter: bool) -> Result<()> {
         create_directory(&self.data_rounds.get_path(round.0))?;
-        replace_file(&self.get_expiry_marker_path(round), &[])
-    }
-
-    /// Does [`Self::mark_expired`] if an honest peer has exported the archive. Retention then deletes the part
-    /// of it that this node has.
-    pub fn mark_exported_by_peers(&self, round: RoundId) -> Result<()> {
-        create_directory(&self.data_rounds.get_path(round.0))?;
-        replace_file(&self.get_expiry_marker_path(round), &[PEER_EXPORT_TEXT])
+        let text = has_honest_exporter.then_some(PEER_EXPORT_TEXT);
+        replace_file(&self.get_expiry_marker_path(round), text.as_slice())
     }
 
     fn is_exported_by_peers(&self, round: RoundId) -> bool {
@@ -166,7 +161,7 @@ impl Storage {
         }
         self.expire_unused_slots(stored.round)?;
         match stored.is_exported && !self.is_marked_expired(stored.round)? {
-            true => self.mark_expired(stored.round),
+            true => self.mark_expired(stored.round, false),
             false => Ok(()),
         }
     }
@@ -186,14 +181,9 @@ impl Storage {
         Ok(())
     }
 
-    /// Keeps retention from deleting files until the result is dropped.
-    pub fn pause_retention(&self) -> MutexGuard<'_, ()> {
-        self.retention_lock.lock()
-    }
-
     /// An ending that cannot be stored does not keep the bids, since peers and the export have it.
     fn delete_bids(&self, round: RoundId) -> Result<()> {
-        let _guard = self.pause_retention();
+        let _guard = self.retention_lock.lock();
         let unstored_ending = (self.derive_ending(round))
             .map(|ending| ending.filter(|ending| self.store_ending(ending).is_err()));
         delete_bid_files(&self.data_rounds.get_path(round.0))?;

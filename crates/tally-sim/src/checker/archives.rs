@@ -8,7 +8,8 @@ use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, PlanDeclarations, 
 
 use super::public_archive::check_public_archive;
 use super::{Checker, require};
-use crate::disk::RoundFiles;
+use crate::disk::{Disk, RoundFiles};
+use crate::fixture::get_round_id;
 use crate::topology::{HostId, Hosts};
 use crate::{Fault, Promise, Report, Violation};
 
@@ -33,16 +34,28 @@ impl<'a> FinalFiles<'a> {
             plan,
         })
     }
+}
 
-    fn count_losses(&self, report: &mut Report) {
-        match StoredOutcomes::load(self.files, &self.plan) {
+/// Counts what `disk` lacks of the receipts of the round that `checkpoint` ends, before backfill restores them.
+pub(crate) fn count_lost_outcomes(disk: &Disk, checkpoint: &Checkpoint, report: &mut Report) {
+    if let Some(files) = disk.get_files(checkpoint.round)
+        && let Some(plan) = files.read_whole_plan(checkpoint).filter(has_receipts)
+    {
+        match StoredOutcomes::load(files, &plan) {
             Some(outcomes) => {
                 report.lost_certificate_count +=
-                    u64::from(!outcomes.has_every_certificate(&[self.files]))
+                    u64::from(!outcomes.has_every_certificate(&[files]))
             }
-            None => report.lost_outcome_count += u64::from(self.plan.result.is_some()),
+            None => report.lost_outcome_count += 1,
         }
     }
+}
+
+/// Returns whether the log of `plan` has ordered the submissions of a round with a result.
+fn has_receipts(plan: &ArchivePlan) -> bool {
+    let has_one_log =
+        (plan.round.as_ref()).is_some_and(|round| round.manifest.shard_count.get() == 1);
+    plan.result.is_some() && (has_one_log || plan.shard.is_some())
 }
 
 /// The files of every log of a round, the control log first.
@@ -55,7 +68,42 @@ impl BatchSource for FirmFiles<'_> {
 }
 
 impl Checker<'_> {
-    /// Returns the files of the shard `log` at `node`. In place of a backfill, a firm that lacks them has
+    /// Checks that every honest host has each round's archive and receipts. Call it once backfill has had
+    /// time without a fault.
+    pub(crate) fn check_restored_rounds(&self, hosts: &Hosts) -> Result<(), Violation> {
+        for round in (0..self.scenario.rounds.len()).map(get_round_id) {
+            let record = self.get_round(round);
+            let checkpoint = &record
+                .checkpoint
+                .as_ref()
+                .expect("the round has ended")
+                .statement;
+            let mut logs = LogId::list_all(self.scenario.get_shard_count(round));
+            // The archive of a cancelled round has no submissions.
+            logs.retain(|log| *log == LogId::Control || !record.model.is_cancelled);
+            for node in self.scenario.get_honest_nodes().iter() {
+                for id in logs.iter().map(|log| HostId::new(*log, node)) {
+                    let files = hosts[id].disk.get_files(round);
+                    let stored =
+                        files.zip(files.and_then(|files| files.read_whole_plan(checkpoint)));
+                    require!(
+                        Promise::P4,
+                        stored.is_some(),
+                        "host {id} has not restored the archive of round {round}"
+                    );
+                    require!(
+                        Promise::P4,
+                        stored.is_none_or(|(files, plan)| !has_receipts(&plan)
+                            || StoredOutcomes::load(files, &plan).is_some()),
+                        "host {id} has not restored the receipts of round {round}"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the files of the shard `id`. If a lasting fault has kept it from restoring them, it returns
     /// those of an honest peer whose plan verifies.
     fn find_shard_files<'h>(
         &self,
@@ -68,10 +116,7 @@ impl Checker<'_> {
             unreachable!("id is the host of a shard");
         };
         let own = FinalFiles::load(hosts, id, checkpoint);
-        match &own {
-            Some(own) => own.count_losses(report),
-            None => report.skipped_round_count += 1,
-        }
+        report.skipped_round_count += u64::from(own.is_none());
         let peers = self.scenario.get_honest_nodes().iter();
         let peers = Vec::from_iter(
             peers.filter_map(|peer| FinalFiles::load(hosts, id.with_node(peer), checkpoint)),
@@ -121,12 +166,8 @@ impl Checker<'_> {
                 continue;
             };
             let mut logs = LogId::list_all(self.scenario.get_shard_count(round)).split_off(1);
-            match logs.is_empty() {
-                true => control.count_losses(report),
-                // The archive of a cancelled round has no submissions.
-                false if record.model.is_cancelled => logs.clear(),
-                false => {}
-            }
+            // The archive of a cancelled round has no submissions.
+            logs.retain(|_| !record.model.is_cancelled);
             let mut source = FirmFiles(vec![control]);
             for log in logs {
                 source.0.push(self.find_shard_files(

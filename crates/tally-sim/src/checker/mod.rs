@@ -48,6 +48,7 @@ use tally_protocol::{
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
 use self::answers::{Arrival, OpenRequest};
+pub(crate) use self::archives::count_lost_outcomes;
 pub(crate) use self::conclusion::select_chunk;
 use self::logs::LogRecord;
 use self::model::RoundModel;

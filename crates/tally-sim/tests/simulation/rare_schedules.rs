@@ -59,7 +59,7 @@ fn resumed_node_counts_no_quorum_from_its_queue() {
 }
 
 /// The crash damages the caches. Node 2 returns after the round, and has none of its own.
-/// Node 1 or node 3 must end with every certificate. A backfill, which is not simulated, restores the other.
+/// Node 1 or node 3 must end with every certificate. Backfill restores the other.
 #[test]
 fn certificates_that_a_crash_has_lost_are_collected_before_the_end() {
     for seed in 0..40 {

@@ -17,7 +17,7 @@ use zeroize::Zeroizing;
 
 use super::frames::{keep_alive_until, read_frame, write_frame};
 use crate::api::Api;
-use crate::backfill::Inventory;
+use crate::backfill::{Inventory, list_ended_rounds};
 use crate::firm::assignment::write_plan_file;
 use crate::firm::{Firm, Plan};
 use crate::machine_status::describe_process;
@@ -81,7 +81,7 @@ pub(super) async fn send_to_machine(
         }
         let report = firm.get_control_report();
         // They precede the report of the next round, so that no status lacks the previous one.
-        let rounds = inventory.list_ended_rounds();
+        let rounds = list_ended_rounds(inventory);
         if sent_rounds.as_ref() != Some(&rounds) {
             write_frame(
                 &mut writer,

@@ -1,7 +1,7 @@
 //! Decides when a node stops waiting for a part of a round, so that `/ready` passes without it.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tally_protocol::RoundId;
@@ -12,7 +12,7 @@ const MAX_FAILURE_COUNT: u32 = 3;
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Part {
+pub(crate) enum Part {
     Archive,
     Outcomes,
     Documents,
@@ -32,7 +32,7 @@ impl Part {
 
 /// What the peers have reported about one part of a round.
 #[derive(Clone, Copy)]
-pub(super) struct Offers {
+pub(crate) struct Offers {
     /// The number of peers that say that they have it.
     pub holder_count: usize,
     /// Whether the peers that have reported make a quorum with this node.
@@ -44,11 +44,11 @@ pub(super) struct Offers {
 #[derive(Default)]
 struct Progress {
     failure_count: u32,
-    first_quorum_time: Option<Instant>,
+    first_quorum_time: Option<Duration>,
     is_lost: bool,
 }
 
-pub(super) struct Attempts {
+pub(crate) struct Attempts {
     weak_quorum: usize,
     progress: Mutex<BTreeMap<(RoundId, Part), Progress>>,
 }
@@ -71,34 +71,34 @@ impl Attempts {
         self.progress.lock().remove(&(round, part));
     }
 
-    /// Calls `restore`, which returns whether the node then has `part`. Returns whether the part has
-    /// become lost.
-    pub fn run_attempt(
+    fn is_credible(&self, offers: Offers, progress: &Progress) -> bool {
+        offers.holder_count >= self.weak_quorum
+            || offers.holder_count > 0 && progress.failure_count < MAX_FAILURE_COUNT
+    }
+
+    /// Notes that an attempt with these `offers` starts.
+    pub fn start_attempt(&self, round: RoundId, part: Part, offers: Offers) {
+        if let Some(progress) = self.progress.lock().get_mut(&(round, part)) {
+            progress.is_lost &= !self.is_credible(offers, progress);
+        }
+    }
+
+    /// Notes that it has failed at the monotonic time `now`. Returns whether the part has become lost.
+    pub fn record_failure(
         &self,
         round: RoundId,
         part: Part,
         offers: Offers,
-        restore: impl FnOnce() -> bool,
+        now: Duration,
     ) -> bool {
-        let is_credible = |progress: &Progress| {
-            offers.holder_count >= self.weak_quorum
-                || offers.holder_count > 0 && progress.failure_count < MAX_FAILURE_COUNT
-        };
-        if let Some(progress) = self.progress.lock().get_mut(&(round, part)) {
-            progress.is_lost &= !is_credible(progress);
-        }
-        if restore() {
-            self.clear_part(round, part);
-            return false;
-        }
         let mut entries = self.progress.lock();
         let progress = entries.entry((round, part)).or_default();
         progress.failure_count += u32::from(offers.holder_count > 0);
-        if !offers.has_quorum || is_credible(progress) {
+        if !offers.has_quorum || self.is_credible(offers, progress) {
             return false;
         }
-        let start = progress.first_quorum_time.get_or_insert_with(Instant::now);
-        (!offers.has_absent_source || start.elapsed() >= ABSENCE_TIMEOUT)
+        let start = *progress.first_quorum_time.get_or_insert(now);
+        (!offers.has_absent_source || now - start >= ABSENCE_TIMEOUT)
             && !std::mem::replace(&mut progress.is_lost, true)
     }
 }
@@ -116,7 +116,8 @@ mod tests {
                 has_quorum,
                 has_absent_source,
             };
-            attempts.run_attempt(RoundId(1), Part::Archive, offers, || false);
+            attempts.start_attempt(RoundId(1), Part::Archive, offers);
+            attempts.record_failure(RoundId(1), Part::Archive, offers, Duration::ZERO);
             attempts.is_lost(RoundId(1), Part::Archive)
         })
     }

@@ -4,14 +4,15 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{Certificate, Checkpoint, NodeId, RoundId, Timestamp, VerifiedRound};
 use tally_replica::ArchivePlan;
 
-use super::attempts::Part;
-use super::client::Client;
-use super::inspection::RoundState;
-use super::protocol::{Query, Reply};
-use super::reports::Reports;
+use crate::Store;
+use crate::attempts::Part;
+use crate::client::Client;
+use crate::inspection::RoundState;
+use crate::protocol::{Query, Reply};
+use crate::reports::Reports;
 
-impl Client {
-    pub fn backfill_documents(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+impl<S: Store> Client<S> {
+    pub async fn backfill_documents(&self, round: RoundId, state: &RoundState, reports: &Reports) {
         let own = state.summary;
         let manifest_holders =
             reports.select_by_summary(|other| other.has_manifest && !own.has_manifest);
@@ -26,22 +27,25 @@ impl Client {
             reports,
             (manifest_holders.union(holders)).union(ending_holders.union(abandoned_holders)),
         );
-        self.attempt_part(round, Part::Documents, offers, || {
-            self.restore_block_count(round, reports)?;
-            let try_sources = |sources, requires_manifest| {
-                self.try_sources(round, "documents", sources, |peer| {
+        self.attempt_part(round, Part::Documents, offers, async || {
+            self.restore_block_count(round, reports).await?;
+            let try_sources = async |sources, requires_manifest| {
+                self.try_sources(round, "documents", sources, async |peer| {
                     self.restore_documents(round, peer, requires_manifest, reports.end_time)
+                        .await
                 })
+                .await
             };
             let other_sources = holders.difference(manifest_holders);
-            let has_new_documents =
-                try_sources(manifest_holders, true) || try_sources(other_sources, false);
-            let restore_ending = |peer| self.restore_ending(round, peer);
-            Ok(
-                self.try_sources(round, "ending", ending_holders, restore_ending)
-                    || has_new_documents,
-            )
-        });
+            let has_new_documents = try_sources(manifest_holders, true).await
+                || try_sources(other_sources, false).await;
+            let restore_ending = async |peer| self.restore_ending(round, peer).await;
+            Ok(self
+                .try_sources(round, "ending", ending_holders, restore_ending)
+                .await
+                || has_new_documents)
+        })
+        .await;
     }
 
     pub fn verify_manifest_and_result(
@@ -61,15 +65,25 @@ impl Client {
         Ok(round)
     }
 
+    /// Checks what [`Self::fetch_plan`] does not of the documents in `plan`.
+    pub fn verify_documents(&self, id: RoundId, plan: &ArchivePlan) -> Result<()> {
+        let round = self.verify_manifest_and_result(id, plan)?;
+        ensure!(
+            plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
+            "the plan has claims that its checkpoint does not certify"
+        );
+        Ok(())
+    }
+
     /// Stores the certified documents as a plan without records.
-    fn restore_documents(
+    async fn restore_documents(
         &self,
         id: RoundId,
         peer: NodeId,
         requires_manifest: bool,
         end_time: Timestamp,
     ) -> Result<()> {
-        let fetched = self.fetch_plan(id, peer, Query::Documents)?;
+        let fetched = self.fetch_plan(id, peer, Query::Documents).await?;
         self.store_documents(fetched, requires_manifest, end_time)
     }
 
@@ -83,11 +97,7 @@ impl Client {
         let (storage, id) = (&self.inventory.storage, checkpoint.statement.round);
         let plan = select_documents(plan);
         if requires_manifest || plan != ArchivePlan::default() {
-            let round = self.verify_manifest_and_result(id, &plan)?;
-            ensure!(
-                plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
-                "the plan has claims that its checkpoint does not certify"
-            );
+            self.verify_documents(id, &plan)?;
         }
         // After a failed inspection, the disk may have the plan of the whole archive.
         match storage.read_documents(id)? {
@@ -96,8 +106,8 @@ impl Client {
         }
     }
 
-    fn restore_ending(&self, round: RoundId, peer: NodeId) -> Result<()> {
-        let Reply::Ending(ending) = self.fetch_part(peer, round, Query::Ending)? else {
+    async fn restore_ending(&self, round: RoundId, peer: NodeId) -> Result<()> {
+        let Reply::Ending(ending) = self.fetch_part(peer, round, Query::Ending).await? else {
             bail!("the peer no longer has the ending");
         };
         let storage = &self.inventory.storage;
@@ -107,7 +117,7 @@ impl Client {
 }
 
 /// Returns the parts of `plan` that can be verified without the round's batches.
-pub(super) fn select_documents(plan: ArchivePlan) -> ArchivePlan {
+pub(crate) fn select_documents(plan: ArchivePlan) -> ArchivePlan {
     ArchivePlan {
         round: plan.round,
         result: plan.result,

@@ -4,19 +4,22 @@ use std::sync::atomic::Ordering;
 
 use tally_protocol::{Committee, RoundId};
 
-use super::client::{Client, STATE_TIMEOUT};
-use super::protocol::{Query, Reply};
+use crate::Store;
+use crate::client::{Client, STATE_TIMEOUT};
+use crate::protocol::{Query, Reply};
 
-impl Client {
+impl<S: Store> Client<S> {
     /// Stores each earlier committee that a weak quorum of the peers reports.
-    pub fn backfill_chain(&self) {
+    pub async fn backfill_chain(&self) {
         let (inventory, storage) = (&self.inventory, &self.inventory.storage);
         if !inventory.is_coordinator() {
             return;
         }
         let earliest = storage.get_chain().get_earliest_round();
         if earliest > RoundId(1) {
-            let replies = self.ask_peers(self.peers, earliest, Query::Chain, STATE_TIMEOUT);
+            let replies = self
+                .ask_peers(self.peers, earliest, Query::Chain, STATE_TIMEOUT)
+                .await;
             let reports: Vec<_> = (replies.into_iter())
                 .filter_map(|(_, reply)| match reply {
                     Reply::Chain(text) => Committee::from_toml(&text).ok(),

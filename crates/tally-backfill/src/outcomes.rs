@@ -8,36 +8,37 @@ use anyhow::{Context, Result};
 use tally_protocol::{Certificate, Committee, NodeId, NodeSet, RoundId, SigningKey};
 use tally_replica::{CacheWrite, OutcomeMerger};
 
-use super::attempts::Part;
-use super::client::{Client, STATE_TIMEOUT, TRANSFER_TIMEOUT};
-use super::inspection::RoundState;
-use super::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
-use super::reports::Reports;
-use super::server::sign_roots;
-use crate::storage::EndedRound;
-use crate::storage::PlanScope;
+use crate::EndedRound;
+use crate::PlanScope;
+use crate::attempts::Part;
+use crate::client::{Client, STATE_TIMEOUT, TRANSFER_TIMEOUT};
+use crate::inspection::RoundState;
+use crate::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
+use crate::reports::Reports;
+use crate::server::sign_roots;
+use crate::{RoundFiles, Store};
 
 /// Outcomes are about a hundredth of an archive, so near a close they are only slowed, to 1 MB/s.
 const PAUSE_PER_BYTE_NEAR_CLOSE: Duration = Duration::from_micros(1);
 
 /// One attempt to complete a round's outcomes.
-struct Repair<'a> {
-    client: &'a Client,
+struct Repair<'a, S: Store> {
+    client: &'a Client<S>,
     round: RoundId,
-    stored: &'a EndedRound,
+    stored: &'a EndedRound<S::Files>,
     /// The committee that certifies the outcomes, and this node's key.
     signer: (Committee, Option<SigningKey>),
     merger: OutcomeMerger<'a>,
     has_written: bool,
 }
 
-impl Client {
-    pub fn backfill_outcomes(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+impl<S: Store> Client<S> {
+    pub async fn backfill_outcomes(&self, round: RoundId, state: &RoundState, reports: &Reports) {
         let own_count = state.summary.outcomes.map_or(0, |own| own.certified_count);
         let holders = reports.select_by_summary(|summary| {
             (summary.outcomes).is_some_and(|other| other.certified_count > own_count)
         });
-        self.attempt_part(round, Part::Outcomes, (reports, holders), || {
+        self.attempt_part(round, Part::Outcomes, (reports, holders), async || {
             let is_futile = !(state.requires_outcomes && reports.has_quorum) && own_count == 0;
             if reports.by_peer.is_empty() || is_futile && holders.is_empty() {
                 return Ok(false);
@@ -55,25 +56,27 @@ impl Client {
                 merger: OutcomeMerger::load(&*stored.files, &stored.plan),
                 has_written: false,
             };
-            repair.merge_lists(reports)?;
+            repair.merge_lists(reports).await?;
             if reports.has_quorum {
                 if state.requires_outcomes && !repair.merger.has_every_block() {
                     self.replay_log(stored, |write| {
                         let write = repair.merger.add_replayed_write(write);
                         repair.store_writes(write)
-                    })?;
+                    })
+                    .await?;
                 }
                 let signers = reports.select_by_summary(|summary| summary.outcomes.is_some());
-                repair.collect_signatures(signers)?;
+                repair.collect_signatures(signers).await?;
             }
-            stored.files.cache.sync()?;
-            Ok(self.restore_block_count(round, reports)? || repair.has_written)
-        });
+            stored.files.sync_cache()?;
+            Ok(self.restore_block_count(round, reports).await? || repair.has_written)
+        })
+        .await;
     }
 
     /// Stores the block count that a weak quorum reports, unless this node has one. Returns whether it
     /// has stored one.
-    pub fn restore_block_count(&self, round: RoundId, reports: &Reports) -> Result<bool> {
+    pub async fn restore_block_count(&self, round: RoundId, reports: &Reports) -> Result<bool> {
         let (storage, weak_quorum) = (
             &self.inventory.storage,
             self.inventory.committee.weak_quorum(),
@@ -85,7 +88,10 @@ impl Client {
             reports.select_peers(|_| true),
             BTreeMap::<u32, usize>::new(),
         );
-        for (_, reply) in self.ask_peers(peers, round, Query::BlockCount, STATE_TIMEOUT) {
+        for (_, reply) in self
+            .ask_peers(peers, round, Query::BlockCount, STATE_TIMEOUT)
+            .await
+        {
             if let Reply::BlockCount(Some(block_count)) = reply {
                 *reporters.entry(block_count).or_default() += 1;
             }
@@ -100,21 +106,20 @@ impl Client {
     }
 }
 
-impl Repair<'_> {
+impl<S: Store> Repair<'_, S> {
     fn store_writes(&mut self, writes: impl IntoIterator<Item = CacheWrite>) -> Result<()> {
-        let cache = &self.stored.files.cache;
         // The merger would overwrite what it could not read.
-        cache.check_reads()?;
+        self.stored.files.check_cache_reads()?;
         writes.into_iter().try_for_each(|write| {
             self.has_written = true;
-            cache.write(write)
+            self.stored.files.write_cache(write)
         })
     }
 
     /// Fetches the blocks of each peer whose list differs. The list is complete once it includes the
     /// intact lists of a quorum, since one of those nodes is honest and has signed the checkpoint, or
     /// the complete lists of a weak quorum.
-    fn merge_lists(&mut self, reports: &Reports) -> Result<()> {
+    async fn merge_lists(&mut self, reports: &Reports) -> Result<()> {
         let holders =
             reports.select_peers(|report| matches!(report.archive, ArchiveState::Complete { .. }));
         let complete = reports
@@ -135,7 +140,7 @@ impl Repair<'_> {
                 return Ok(());
             }
             for peer in self.client.rank_peers(holders.difference(merged)) {
-                if !self.merger.get_summary().is_complete && self.merge_list(peer, reports)? {
+                if !self.merger.get_summary().is_complete && self.merge_list(peer, reports).await? {
                     merged.insert(peer);
                 }
             }
@@ -143,31 +148,34 @@ impl Repair<'_> {
     }
 
     /// Returns whether the list of `peer` is intact, and this node now has all of it.
-    fn merge_list(&mut self, peer: NodeId, reports: &Reports) -> Result<bool> {
+    async fn merge_list(&mut self, peer: NodeId, reports: &Reports) -> Result<bool> {
         let own = self.merger.get_summary();
         let Some(other) = reports.by_peer[&peer].summary.outcomes else {
             return Ok(false);
         };
         if other.certified_count > own.certified_count && own.certified_count > 0 {
-            self.fetch_blocks(peer, own.certified_count)?;
+            self.fetch_blocks(peer, own.certified_count).await?;
         }
         let has_list = other.certified_count == 0
             || other.digest == self.merger.get_summary().digest
-            || self.fetch_blocks(peer, 0)? >= Some(other.certified_count);
+            || self.fetch_blocks(peer, 0).await? >= Some(other.certified_count);
         Ok(has_list && other.is_intact)
     }
 
     /// Stores the blocks of `peer` from `index` on. Returns the index after its last one, or `None` if
     /// a reply was missing or invalid.
-    fn fetch_blocks(&mut self, peer: NodeId, mut index: u32) -> Result<Option<u32>> {
+    async fn fetch_blocks(&mut self, peer: NodeId, mut index: u32) -> Result<Option<u32>> {
         let (client, round, mut height) = (self.client, self.round, 0);
-        while let Ok(Reply::Outcomes(blocks)) = client.ask_peer(peer, round, Query::Outcomes(index))
+        while let Ok(Reply::Outcomes(blocks)) =
+            client.ask_peer(peer, round, Query::Outcomes(index)).await
         {
             if blocks.is_empty() {
                 return Ok(Some(index));
             }
             if client.is_close_near() {
-                client.sleep(PAUSE_PER_BYTE_NEAR_CLOSE * borsh::object_length(&blocks)? as u32)?;
+                client
+                    .sleep(PAUSE_PER_BYTE_NEAR_CLOSE * borsh::object_length(&blocks)? as u32)
+                    .await;
             }
             for block in blocks {
                 let previous_height =
@@ -183,14 +191,16 @@ impl Repair<'_> {
                 index += 1;
             }
         }
-        client.sleep(Duration::ZERO).map(|()| None)
+        Ok(None)
     }
 
     /// Certifies again the blocks whose certificate no peer has supplied.
-    fn collect_signatures(&mut self, mut signers: NodeSet) -> Result<()> {
+    async fn collect_signatures(&mut self, mut signers: NodeSet) -> Result<()> {
         for roots in (self.merger.list_uncertified_roots()).chunks(MAX_REQUESTED_SIGNATURES) {
             let query = Query::OutcomeSignatures(roots.iter().map(|root| root.height).collect());
-            let replies = (self.client).ask_peers(signers, self.round, query, TRANSFER_TIMEOUT);
+            let replies = (self.client)
+                .ask_peers(signers, self.round, query, TRANSFER_TIMEOUT)
+                .await;
             signers = replies.iter().map(|(peer, _)| *peer).collect();
             let own = sign_roots(&self.signer, roots.iter().map(Some));
             let replies = Vec::from_iter(replies.into_iter().map(|(_, reply)| reply).chain(own));
@@ -209,7 +219,7 @@ impl Repair<'_> {
                 }
             }
             if roots.len() == MAX_REQUESTED_SIGNATURES {
-                self.client.wait_until_close_passes()?;
+                self.client.wait_until_close_passes().await;
             }
         }
         Ok(())

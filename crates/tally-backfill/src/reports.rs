@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
 
-use super::client::{Client, STATE_TIMEOUT};
-use super::protocol::{Query, Reply, Report, RoundSummary};
+use crate::Store;
+use crate::client::{Client, STATE_TIMEOUT};
+use crate::protocol::{Query, Reply, Report, RoundSummary};
 
-pub(super) struct Reports {
+pub(crate) struct Reports {
     pub by_peer: BTreeMap<NodeId, Report>,
     /// Whether those peers make a quorum with this node.
     pub has_quorum: bool,
@@ -26,26 +27,28 @@ impl Reports {
     }
 }
 
-impl Client {
+impl<S: Store> Client<S> {
     pub fn is_quorum(&self, peer_count: usize) -> bool {
         peer_count + 1 >= self.inventory.committee.threshold()
     }
 
     /// Sends `query` to `responders`, and removes those that time out. So an absent peer costs a pass one
     /// timeout, and not one per round.
-    pub fn ask_responders(
+    pub async fn ask_responders(
         &self,
         responders: &mut NodeSet,
         round: RoundId,
         query: Query,
     ) -> Vec<(NodeId, Reply)> {
-        let replies = self.ask_peers(*responders, round, query, STATE_TIMEOUT);
+        let replies = self
+            .ask_peers(*responders, round, query, STATE_TIMEOUT)
+            .await;
         *responders = replies.iter().map(|(peer, _)| *peer).collect();
         replies
     }
 
-    pub fn collect_reports(&self, round: RoundId, responders: &mut NodeSet) -> Reports {
-        let replies = self.ask_responders(responders, round, Query::Report);
+    pub async fn collect_reports(&self, round: RoundId, responders: &mut NodeSet) -> Reports {
+        let replies = self.ask_responders(responders, round, Query::Report).await;
         let by_peer = BTreeMap::from_iter(replies.into_iter().filter_map(|reply| match reply {
             (peer, Reply::Report(report)) => Some((peer, *report)),
             _ => None,

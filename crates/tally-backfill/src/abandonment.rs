@@ -4,12 +4,12 @@ use anyhow::{Context, Result, ensure};
 use tally_protocol::{Committee, NodeId, RoundId};
 use tally_replica::ArchivePlan;
 
-use super::client::Client;
-use super::protocol::{AbandonedDocuments, Query};
-use super::reports::Reports;
-use crate::clock::get_wall_time;
-use crate::storage::Abandonment;
-use crate::storage::PlanScope;
+use crate::Abandonment;
+use crate::PlanScope;
+use crate::Store;
+use crate::client::Client;
+use crate::protocol::{AbandonedDocuments, Query};
+use crate::reports::Reports;
 
 impl From<&ArchivePlan> for AbandonedDocuments {
     fn from(plan: &ArchivePlan) -> Self {
@@ -22,7 +22,7 @@ impl From<&ArchivePlan> for AbandonedDocuments {
 }
 
 /// Returns the parts of `plan` that can be verified without a checkpoint.
-pub(super) fn select_abandoned_documents(plan: ArchivePlan) -> ArchivePlan {
+pub(crate) fn select_abandoned_documents(plan: ArchivePlan) -> ArchivePlan {
     ArchivePlan {
         round: plan.round,
         result: plan.result,
@@ -50,10 +50,10 @@ fn is_abandonment_confirmed(
         || confirmers.count() >= running.weak_quorum()
 }
 
-impl Client {
+impl<S: Store> Client<S> {
     /// Stores the checkpoint of an earlier committee's `round` if a peer has one, or else its abandonment if
     /// enough nodes report that. Returns whether it has stored anything.
-    pub fn backfill_abandonment(&self, round: RoundId, reports: &Reports) -> Result<bool> {
+    pub async fn backfill_abandonment(&self, round: RoundId, reports: &Reports) -> Result<bool> {
         let (storage, running) = (&self.inventory.storage, &self.inventory.committee);
         let chain = storage.get_chain();
         let mut states = Vec::from_iter(Some(self.node).zip(storage.get_abandonment(round)));
@@ -78,32 +78,41 @@ impl Client {
             {
                 return Ok(false);
             }
-            storage.store_abandonment(round, Abandonment::Confirmed, get_wall_time())?;
+            storage.confirm_abandonment(round, storage.get_now().wall)?;
             tracing::warn!(%round, "the previous committee has abandoned a round, so none of its bids counts");
         }
         let stored = (self.inventory.get_round_state(round)).map(|state| state.abandoned_documents);
-        let restore_documents = |expected| {
+        let restore_documents = async |expected| {
             let sources = offers.iter().filter(|(_, offered)| *offered >= expected);
             Some(expected) > stored
-                && self.try_sources(
-                    round,
-                    "documents",
-                    sources.map(|(peer, _)| *peer).collect(),
-                    |peer| self.restore_abandoned_documents(round, peer, expected),
-                )
+                && self
+                    .try_sources(
+                        round,
+                        "documents",
+                        sources.map(|(peer, _)| *peer).collect(),
+                        async |peer| {
+                            self.restore_abandoned_documents(round, peer, expected)
+                                .await
+                        },
+                    )
+                    .await
         };
-        Ok(restore_documents(AbandonedDocuments::ManifestAndResult)
-            || restore_documents(AbandonedDocuments::Manifest)
-            || is_new)
+        Ok(
+            restore_documents(AbandonedDocuments::ManifestAndResult).await
+                || restore_documents(AbandonedDocuments::Manifest).await
+                || is_new,
+        )
     }
 
-    fn restore_abandoned_documents(
+    async fn restore_abandoned_documents(
         &self,
         round: RoundId,
         peer: NodeId,
         expected: AbandonedDocuments,
     ) -> Result<()> {
-        let bytes = self.fetch_encoded_plan(round, peer, Query::AbandonedDocuments)?;
+        let bytes = self
+            .fetch_encoded_plan(round, peer, Query::AbandonedDocuments)
+            .await?;
         let plan =
             select_abandoned_documents(borsh::from_slice(&bytes).context("the plan is malformed")?);
         let actual = AbandonedDocuments::from(&plan);
@@ -127,7 +136,27 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::test_support::create_committee;
+    use tally_protocol::{CommitteeFile, Member, SigningKey};
+
+    fn create_committee(key_numbers: &[u8], first_round: u64) -> Committee {
+        let create_key = |number| SigningKey::from_seed(&[number; 32]).public_key();
+        let create_member = |number: &u8| Member {
+            name: format!("Firm {number}"),
+            public_key: create_key(*number),
+            peer_address: "127.0.0.1:0".to_owned(),
+            api_url: "http://127.0.0.1:0".to_owned(),
+            api_certificate: None,
+            succession_key: None,
+        };
+        let file = CommitteeFile {
+            version: CommitteeFile::VERSION,
+            threshold: key_numbers.len() / 2 + 1,
+            first_round: RoundId(first_round),
+            exchange_key: create_key(200),
+            members: key_numbers.iter().map(create_member).collect(),
+        };
+        Committee::new(file).unwrap()
+    }
 
     /// Nodes 1 to 14 stay, and nodes 15 to 21 of the running committee are new firms.
     #[test]

@@ -1,5 +1,7 @@
 //! The content of [`tally_replica::Message::BackfillRequest`] and of its reply.
 
+#![allow(missing_docs, reason = "only tests of a host name these types")]
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
     CarrierIndex, Certificate, Checkpoint, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding,
@@ -7,16 +9,16 @@ use tally_protocol::{
 };
 use tally_replica::{BatchId, CertifiedOutcomes, OutcomeSummary};
 
-use crate::storage::Abandonment;
+use crate::Abandonment;
 
 /// A reply takes no further batch or notice once it has this many bytes.
-pub(super) const REPLY_SIZE: usize = 4 << 20;
-pub(super) const MAX_REQUESTED_BATCHES: usize = 1024;
-pub(super) const MAX_REQUESTED_SIGNATURES: usize = 1024;
-pub(super) const MAX_REQUEST_SIZE: usize = 64 << 10;
+pub(crate) const REPLY_SIZE: usize = 4 << 20;
+pub(crate) const MAX_REQUESTED_BATCHES: usize = 1024;
+pub(crate) const MAX_REQUESTED_SIGNATURES: usize = 1024;
+pub const MAX_REQUEST_SIZE: usize = 64 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Request {
+pub struct Request {
     /// The reply starts with this.
     pub nonce: u64,
     pub round: RoundId,
@@ -24,7 +26,7 @@ pub(super) struct Request {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Query {
+pub enum Query {
     Report,
     /// The encoded plan and checkpoint, from this offset on.
     Plan(u32),
@@ -53,7 +55,7 @@ pub(super) enum Query {
 
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Reply {
+pub enum Reply {
     /// The sender does not have what the query asks for.
     Unavailable,
     Report(Box<Report>),
@@ -76,7 +78,7 @@ pub(super) enum Reply {
 
 /// What a node has of an ended round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Report {
+pub struct Report {
     pub archive: ArchiveState,
     pub summary: RoundSummary,
     pub abandonment: AbandonmentReport,
@@ -84,7 +86,7 @@ pub(super) struct Report {
 
 /// What a node knows about the end of an earlier committee's round.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct AbandonmentReport {
+pub struct AbandonmentReport {
     pub checkpoint: Option<Certificate<Checkpoint>>,
     pub state: Option<Abandonment>,
     /// What the node has if `state` is present.
@@ -95,7 +97,7 @@ pub(super) struct AbandonmentReport {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub(super) enum AbandonedDocuments {
+pub enum AbandonedDocuments {
     #[default]
     None,
     Manifest,
@@ -104,7 +106,7 @@ pub(super) enum AbandonedDocuments {
 
 /// What a node has of an ended round, besides its [`ArchiveState`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct RoundSummary {
+pub struct RoundSummary {
     /// Present if the node has the round's checkpoint.
     pub end_time: Option<Timestamp>,
     pub is_exported: bool,
@@ -119,11 +121,13 @@ pub(super) struct RoundSummary {
 
 /// What a node has of an ended round's archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum ArchiveState {
+pub enum ArchiveState {
     Complete {
         end_time: Timestamp,
         /// The digest of the part of the plan that is the same on all honest nodes.
         content: Digest,
+        /// That of its records with decryption shares, which honest nodes can select differently.
+        shares: Digest,
     },
     /// It is exported, and retention has deleted it or would.
     Expired,

@@ -1,23 +1,24 @@
 //! Finds out what the disk has of each ended round.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Format, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, OutcomeMerger};
 
-use super::Inventory;
-use super::attempts::Part;
-use super::protocol::{AbandonedDocuments, ArchiveState, RoundSummary};
-use crate::clock::get_wall_time;
-use crate::storage::PlanScope;
+use crate::Inventory;
+use crate::PlanScope;
+use crate::attempts::Part;
+use crate::audit::hash_plan;
+use crate::protocol::{AbandonedDocuments, ArchiveState, RoundSummary};
+use crate::{RoundFiles, Store};
 
 /// It bounds the work that requests for a missing part can cause.
-pub(super) const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
 const PARTS: [Part; 3] = [Part::Archive, Part::Outcomes, Part::Documents];
 
 #[derive(Clone, Copy)]
-pub(super) struct RoundState {
+pub(crate) struct RoundState {
     pub archive: ArchiveState,
     pub summary: RoundSummary,
     /// The archive stays complete meanwhile, so that its intact batches can repair peers.
@@ -33,10 +34,11 @@ pub(super) struct RoundState {
     /// An abandoned round has no archive, receipts or checkpoint to restore.
     is_abandoned: bool,
     pub abandoned_documents: AbandonedDocuments,
-    inspected_at: Instant,
+    /// A monotonic time.
+    inspected_at: Duration,
 }
 
-pub(super) fn get_shard_count(plan: &ArchivePlan) -> u8 {
+pub(crate) fn get_shard_count(plan: &ArchivePlan) -> u8 {
     (plan.round.as_ref()).map_or(1, |round| round.manifest.shard_count.get())
 }
 
@@ -88,18 +90,18 @@ impl RoundState {
     }
 }
 
-impl Inventory {
-    pub(super) fn has_expired(&self, end_time: Timestamp) -> bool {
-        end_time + self.retention_period <= get_wall_time()
+impl<S: Store> Inventory<S> {
+    pub(crate) fn has_expired(&self, end_time: Timestamp) -> bool {
+        end_time + self.retention_period <= self.storage.get_now().wall
     }
 
     /// Returns when `round` ended at the latest. A new firm's node has seen no round end.
-    pub(super) fn get_end_time(&self, round: RoundId) -> Timestamp {
-        (self.storage.get_end_time(round)).unwrap_or_else(get_wall_time)
+    pub(crate) fn get_end_time(&self, round: RoundId) -> Timestamp {
+        (self.storage.get_end_time(round)).unwrap_or_else(|| self.storage.get_now().wall)
     }
 
     /// Inspects `round`, if its state is unknown or retention has changed it.
-    pub(super) fn inspect_round(&self, round: RoundId) {
+    pub fn inspect_round(&self, round: RoundId) {
         let is_current = self
             .get_round_state(round)
             .is_some_and(|state| match state.archive {
@@ -115,7 +117,7 @@ impl Inventory {
     }
 
     /// Inspects the rounds in which a read has failed, and returns whether a state has changed.
-    pub(super) fn inspect_suspect_rounds(&self) -> bool {
+    pub(crate) fn inspect_suspect_rounds(&self) -> bool {
         let get_content = |state: RoundState| {
             (
                 state.archive,
@@ -125,11 +127,15 @@ impl Inventory {
                 (state.is_abandoned, state.is_cancelled),
             )
         };
-        let (mut has_changed, damaged) = (false, self.storage.list_damaged_rounds());
-        for &round in damaged.iter().chain(&self.storage.list_suspect_rounds()) {
+        let (mut has_changed, failures) = (false, self.storage.read_failures());
+        let damaged = failures.damaged_rounds.lock().clone();
+        let suspects = failures.suspect_rounds.lock().clone();
+        for &round in damaged.iter().chain(&suspects) {
             let is_due = |state: &RoundState| match damaged.contains(&round) {
                 true => !state.has_damaged_batch,
-                false => state.inspected_at.elapsed() >= MIN_INSPECTION_INTERVAL,
+                false => {
+                    self.storage.get_now().monotonic >= state.inspected_at + MIN_INSPECTION_INTERVAL
+                }
             };
             if let Some(previous) = self.get_round_state(round).filter(is_due) {
                 let state = self.read_state(round);
@@ -143,8 +149,13 @@ impl Inventory {
         has_changed
     }
 
+    /// Inspects `round` after a change of its files by the host.
+    pub fn reinspect_round(&self, round: RoundId) {
+        self.update_state(round);
+    }
+
     /// Inspects `round` after a change of its files.
-    pub(super) fn update_state(&self, round: RoundId) -> RoundState {
+    pub(crate) fn update_state(&self, round: RoundId) -> RoundState {
         let state = self.read_state(round);
         if self.get_round_state(round).is_some() {
             self.report_change();
@@ -172,19 +183,23 @@ impl Inventory {
             is_slot: !self.is_coordinator(),
             is_abandoned: self.storage.is_abandoned(round),
             abandoned_documents: AbandonedDocuments::None,
-            inspected_at: Instant::now(),
+            inspected_at: self.storage.get_now().monotonic,
         };
-        match self.fill_state(round, &mut state) {
-            Ok(()) => self.storage.clear_suspect_round(round),
+        let failures = self.storage.read_failures();
+        match self
+            .storage
+            .pause_retention(|| self.fill_state(round, &mut state))
+        {
+            Ok(()) => _ = failures.suspect_rounds.lock().remove(&round),
             Err(error) => {
                 tracing::warn!(%round, error = format!("{error:#}"), "cannot open an ended round");
                 self.storage.report_suspect_round(round);
             }
         }
         if !matches!(state.archive, ArchiveState::Complete { .. }) {
-            self.storage.clear_damage(round);
+            failures.damaged_rounds.lock().remove(&round);
         }
-        state.has_damaged_batch = self.storage.list_damaged_rounds().contains(&round);
+        state.has_damaged_batch = failures.damaged_rounds.lock().contains(&round);
         state
     }
 
@@ -197,7 +212,6 @@ impl Inventory {
         let (storage, summary, end_time) =
             (&self.storage, &mut state.summary, self.get_end_time(round));
         summary.end_time = storage.get_checkpoint(round).map(|_| end_time);
-        let _guard = storage.pause_retention();
         if self.is_past_retention(round)? {
             state.archive = ArchiveState::Expired;
         }
@@ -216,15 +230,19 @@ impl Inventory {
             return Ok(());
         };
         let (plan, files) = (stored.plan, stored.files);
+        let [content, shares] = hash_plan(&plan);
         (summary.has_documents, summary.has_ending) = (true, true);
         summary.has_manifest = plan.round.is_some();
         state.shard_count = get_shard_count(&plan);
         let has_outcomes = plan.result.is_some() && (state.shard_count == 1 || state.is_slot);
         summary.outcomes = has_outcomes.then(|| OutcomeMerger::load(&*files, &plan).get_summary());
-        let content = plan.hash_content();
         state.requires_outcomes =
             (plan.round).is_some_and(|round| round.manifest.format != Format::V1);
-        state.archive = ArchiveState::Complete { end_time, content };
-        files.cache.check_reads()
+        state.archive = ArchiveState::Complete {
+            end_time,
+            content,
+            shares,
+        };
+        files.check_cache_reads()
     }
 }

@@ -1,10 +1,8 @@
-//! Fetches one round's plan and batches, and audits them.
+//! Fetches one round's plan and batches, and verifies them.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet, VecDeque};
-use std::io::{self, BufReader, Write};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{
@@ -13,13 +11,13 @@ use tally_protocol::{
 };
 use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource, PlanDeclarations};
 
-use super::attempts::Part;
-use super::client::Client;
-use super::inspection::{RoundState, get_shard_count};
-use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
-use super::reports::Reports;
-use super::shards::{Availability, ControlArchive};
-use crate::storage::Restoration;
+use crate::attempts::Part;
+use crate::client::Client;
+use crate::inspection::{RoundState, get_shard_count};
+use crate::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
+use crate::reports::Reports;
+use crate::shards::Availability;
+use crate::{PlanScope, Restoration, Store};
 
 /// The size of a plan up to its result, and so until its number of bids is known.
 const MAX_PLAN_SIZE: usize = 256 << 20;
@@ -27,7 +25,7 @@ const MAX_PLAN_SIZE: usize = 256 << 20;
 const MAX_PLAN_SIZE_PER_BID: usize = 128;
 
 /// Returns the largest size of the plan that starts with `prefix`, from its certified number of bids.
-pub(super) fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
+pub fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
     type Ids = Vec<BatchId>;
     let (round, _, _, _, result): (
         Option<CertifiedRound>,
@@ -47,9 +45,9 @@ pub(super) fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<
     Ok((MAX_PLAN_SIZE + bid_count * MAX_PLAN_SIZE_PER_BID).min(u32::MAX as usize))
 }
 
-impl Client {
+impl<S: Store> Client<S> {
     /// Restores the archive of `round`, unless it has expired and a weak quorum has exported it.
-    pub fn backfill_archive(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+    pub async fn backfill_archive(&self, round: RoundId, state: &RoundState, reports: &Reports) {
         // The audit of a coordinator's part needs those of its shards.
         let availability =
             (self.inventory).get_shard_availability(round, state.count_required_shards());
@@ -83,14 +81,13 @@ impl Client {
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
         groups.retain(|_| availability == Availability::Complete);
         let holders = groups.iter().flat_map(|group| group.iter()).collect();
-        self.attempt_part(round, Part::Archive, (reports, holders), || {
+        self.attempt_part(round, Part::Archive, (reports, holders), async || {
             if has_expired && state.archive == ArchiveState::Missing {
-                let storage = &self.inventory.storage;
-                match has_honest_exporter {
-                    true => storage.mark_exported_by_peers(round)?,
-                    false => storage.mark_expired(round)?,
-                }
-                return Ok(true);
+                return (self
+                    .inventory
+                    .storage
+                    .mark_expired(round, has_honest_exporter))
+                .map(|()| true);
             } else if state.archive == ArchiveState::Expired
                 && !is_past_period
                 && !sources.is_empty()
@@ -98,10 +95,16 @@ impl Client {
                 self.inventory.storage.unmark_expired(round)?;
                 self.inventory.update_state(round);
             }
-            let restore_archive = |peer| self.restore_archive(round, peer, sources, reports);
-            let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
-            Ok(!has_expired && groups.into_iter().any(try_group))
-        });
+            for group in groups.into_iter().filter(|_| !has_expired) {
+                let restore =
+                    async |peer| self.restore_archive(round, peer, sources, reports).await;
+                if self.try_sources(round, "archive", group, restore).await {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+        .await;
     }
 
     /// Returns whether `nodes` has every peer that was in the committee of `round`, and there is one.
@@ -115,32 +118,48 @@ impl Client {
         !remaining.is_empty() && remaining.difference(nodes).is_empty()
     }
 
+    /// Returns the records with shares that this node has verified itself for the result of `plan`, if it
+    /// can read them all.
+    fn find_own_shares(
+        &self,
+        round: RoundId,
+        plan: &ArchivePlan,
+        batches: &dyn BatchSource,
+    ) -> Option<Vec<BatchId>> {
+        let own = self
+            .inventory
+            .storage
+            .read_archive_plan(round, PlanScope::Head)
+            .ok()??;
+        let get_summary = |plan: &ArchivePlan| Some(plan.result.as_ref()?.certificate.statement);
+        let is_usable = get_summary(&own) == get_summary(plan)
+            && !own.shares.is_empty()
+            && own.shares.iter().all(|id| batches.read_batch(id).is_some());
+        is_usable.then_some(own.shares)
+    }
+
     /// Restores the archive that `peer` lays out, with whatever that lacks from the other `sources`.
-    fn restore_archive(
+    async fn restore_archive(
         &self,
         round: RoundId,
         peer: NodeId,
         sources: NodeSet,
         reports: &Reports,
     ) -> Result<()> {
-        let (plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan)?;
-        let end_time = reports.end_time;
+        let (mut plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan).await?;
         let (inventory, storage) = (&self.inventory, &self.inventory.storage);
+        let shard_count = get_shard_count(&plan);
         if let Some(shard) = storage.shard() {
-            let expected = plan.hash_content();
-            let witnesses = reports.select_peers(|report| {
-                matches!(report.archive, ArchiveState::Complete { content, .. } if content == expected)
-            });
+            let witness_count = reports.count_holders(&plan, false);
             plan.verify_shard(
                 &storage.get_chain(),
                 shard,
                 &checkpoint.statement,
-                witnesses.len(),
+                witness_count,
             )?;
         } else {
             let is_control_plan = !plan.records.is_empty() && plan.shard.is_none();
             ensure!(is_control_plan, "the plan has no records, or is a shard's");
-            let shard_count = get_shard_count(&plan);
             ensure!(
                 shard_count == 1 || plan.bids.is_empty() && plan.claim_batches.is_empty(),
                 "the plan has submissions, although its round has {shard_count} shards"
@@ -149,38 +168,53 @@ impl Client {
                 && plan.result.is_some()
                 && inventory.get_shard_availability(round, shard_count) != Availability::Complete
             {
-                // The manifest makes the shards restore their parts, and a later pass audits the whole.
-                return self.store_documents((plan, checkpoint), true, end_time);
+                // The manifest makes the shards restore their parts, and a later pass restores the whole.
+                return self.store_documents((plan, checkpoint), true, reports.end_time);
+            }
+        }
+        let mut restoration = storage.start_restoration(round)?;
+        let (batches, mut needs_audit) = (restoration.get_batches(), storage.shard().is_none());
+        // The audit of a cancelled round is short.
+        if needs_audit && plan.result.is_some() {
+            let own_shares = self.find_own_shares(round, &plan, &*batches);
+            if reports.count_holders(&plan, own_shares.is_none())
+                >= inventory.committee.weak_quorum()
+            {
+                self.verify_documents(round, &plan)?;
+                (plan.shares, needs_audit) = (own_shares.unwrap_or(plan.shares), false);
             }
         }
         let sources = [vec![peer], self.rank_peers(sources.difference(peer.into()))].concat();
-        let mut restoration = self.inventory.storage.start_restoration(round)?;
-        let byte_count = self.fetch_batches(round, &sources, &plan, &mut restoration)?;
-        if let Some(shard) = storage.shard() {
-            restoration.finish(&plan, checkpoint, end_time)?;
-            tracing::info!(%round, %shard, %peer, byte_count, "restored a shard's part of an archive");
-            return Ok(());
-        }
-        tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
+        let byte_count = self
+            .fetch_batches(round, &sources, &plan, &mut restoration)
+            .await?;
         let plan = Arc::new(plan);
-        self.audit_archive((
-            plan.clone(),
-            checkpoint.clone(),
-            restoration.batches.clone(),
-        ))?;
-        restoration.finish(&plan, checkpoint, end_time)?;
-        tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
+        if needs_audit {
+            tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
+            self.audit_archive(round, (plan.clone(), checkpoint.clone(), batches))
+                .await?;
+        }
+        restoration.finish();
+        storage.store_final_plan(&plan, checkpoint, reports.end_time)?;
+        storage.read_failures().damaged_rounds.lock().remove(&round);
+        let shard = storage.shard().map(|shard| shard.0);
+        let action = if needs_audit {
+            "restored and audited"
+        } else {
+            "restored"
+        };
+        tracing::info!(%round, shard, %peer, byte_count, "{action} an archive");
         Ok(())
     }
 
     /// Returns a plan that matches the certified checkpoint of `round`.
-    pub fn fetch_plan(
+    pub async fn fetch_plan(
         &self,
         round: RoundId,
         peer: NodeId,
         create_query: fn(u32) -> Query,
     ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
-        let bytes = self.fetch_encoded_plan(round, peer, create_query)?;
+        let bytes = self.fetch_encoded_plan(round, peer, create_query).await?;
         let (plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
             borsh::from_slice(&bytes).context("the plan is malformed")?;
         checkpoint.verify(&self.inventory.storage.get_chain())?;
@@ -196,7 +230,7 @@ impl Client {
     }
 
     /// Returns the concatenated replies to the queries that `create_query` makes from each offset.
-    pub fn fetch_encoded_plan(
+    pub async fn fetch_encoded_plan(
         &self,
         round: RoundId,
         peer: NodeId,
@@ -204,8 +238,9 @@ impl Client {
     ) -> Result<Vec<u8>> {
         let (mut bytes, mut max_size) = (Vec::new(), MAX_PLAN_SIZE);
         while bytes.len() < max_size {
-            let Reply::Plan(part) =
-                self.fetch_part(peer, round, create_query(bytes.len() as u32))?
+            let Reply::Plan(part) = self
+                .fetch_part(peer, round, create_query(bytes.len() as u32))
+                .await?
             else {
                 bail!("the peer no longer has the archive");
             };
@@ -220,15 +255,16 @@ impl Client {
     }
 
     /// Fetches the missing and damaged batches, from each of `sources` until it supplies no more.
-    fn fetch_batches(
+    async fn fetch_batches(
         &self,
         round: RoundId,
         sources: &[NodeId],
         plan: &ArchivePlan,
-        restoration: &mut Restoration,
+        restoration: &mut impl Restoration,
     ) -> Result<u64> {
         let mut missing = VecDeque::from(plan.list_batches());
-        missing.retain(|id| restoration.batches.read_batch(id).is_none());
+        let stored = restoration.get_batches();
+        missing.retain(|id| stored.read_batch(id).is_none());
         // The plan is not audited yet, so it must not be able to fill the disk.
         let (mut byte_count, max_byte_count) =
             (0, self.inventory.storage.get_data_available_bytes()? / 2);
@@ -237,7 +273,10 @@ impl Client {
                 let ids: Vec<_> = missing
                     .drain(..missing.len().min(MAX_REQUESTED_BATCHES))
                     .collect();
-                let encodings = match self.fetch_part(*peer, round, Query::Batches(ids.clone())) {
+                let encodings = match self
+                    .fetch_part(*peer, round, Query::Batches(ids.clone()))
+                    .await
+                {
                     Ok(Reply::Batches(encodings)) => encodings,
                     _ => Vec::new(),
                 };
@@ -273,32 +312,5 @@ impl Client {
             missing.len()
         );
         Ok(byte_count)
-    }
-
-    fn audit_archive(&self, archive: ControlArchive) -> Result<()> {
-        let chain = self.inventory.storage.get_chain();
-        let (reader, mut writer) = io::pipe()?;
-        let mut write_chunk = move |chunk: &[u8]| {
-            self.sleep(Duration::ZERO)?;
-            anyhow::Ok(writer.write_all(chunk)?)
-        };
-        std::thread::scope(|scope| {
-            let thread = scope.spawn(move || match self.inventory.shard_reader.get() {
-                Some(read_shards) if get_shard_count(&archive.0) > 1 => {
-                    read_shards(archive, &mut write_chunk)
-                }
-                _ => {
-                    let (plan, checkpoint, batches) = archive;
-                    (plan.list_pieces(Some(&checkpoint)).iter())
-                        .try_for_each(|piece| write_chunk(&piece.encode(&*batches)?))
-                }
-            });
-            let reader = BufReader::new(reader);
-            let audit = tally_audit::audit_archive(&chain, reader, self.audit_thread_count);
-            // An archive that stops after its result also passes the audit.
-            let written = thread.join().expect("encoding an archive does not panic");
-            audit.context("the archive fails the audit")?;
-            written
-        })
     }
 }

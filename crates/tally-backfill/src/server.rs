@@ -3,38 +3,35 @@
 use std::cell::OnceCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use crossbeam_channel::Receiver;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    CarrierIndex, Committee, ExchangeSigned, NodeId, Notice, OutcomeRoot, PublishedEnding, RoundId,
+    CarrierIndex, Committee, ExchangeSigned, Notice, OutcomeRoot, PublishedEnding, RoundId,
     SigningKey, Statement,
 };
-use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
+use tally_replica::{Batch, StoredOutcomes};
 
-use super::abandonment::select_abandoned_documents;
-use super::documents::select_documents;
-use super::protocol::{
+use crate::Inventory;
+use crate::PlanScope;
+use crate::Store;
+use crate::abandonment::select_abandoned_documents;
+use crate::documents::select_documents;
+use crate::protocol::{
     AbandonmentReport, ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Report,
     Request, RoundSummary,
 };
-use super::{Inventory, SendMessage};
-use crate::storage::PlanScope;
-use crate::storage::{AwardStore, EndedRound, Storage};
+use crate::{AwardFiles, EndedRound, RoundFiles};
 
-/// An unused round is closed after this long, so that deleting its files frees their space.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_OPEN_ROUNDS: usize = 2;
 
-struct OpenRound {
-    stored: EndedRound,
+struct OpenRound<F> {
+    stored: EndedRound<F>,
     encoded_plan: Vec<u8>,
     /// The outcomes, and the indices of their certified blocks.
     outcomes: OnceCell<(StoredOutcomes, Vec<u32>)>,
 }
 
-impl Inventory {
+impl<S: Store> Inventory<S> {
     fn create_report(&self, round: RoundId) -> Option<Report> {
         let (storage, state) = (&self.storage, self.get_round_state(round)?);
         Some(Report {
@@ -53,7 +50,7 @@ impl Inventory {
 }
 
 /// Signs `roots`, which this node has executed or has seen certified, if its `key` is in `committee`.
-pub(super) fn sign_roots<'a>(
+pub(crate) fn sign_roots<'a>(
     (committee, key): &(Committee, Option<SigningKey>),
     roots: impl Iterator<Item = Option<&'a OutcomeRoot>>,
 ) -> Option<Reply> {
@@ -63,36 +60,16 @@ pub(super) fn sign_roots<'a>(
     Some(Reply::OutcomeSignatures(signer, signatures.collect()))
 }
 
-pub(super) fn run(
-    inventory: &Inventory,
-    requests: &Receiver<(NodeId, Vec<u8>)>,
-    send_message: &SendMessage,
-) {
-    for first in requests {
-        let mut server = Server::default();
-        let later = std::iter::from_fn(|| requests.recv_timeout(IDLE_TIMEOUT).ok());
-        for (peer, bytes) in std::iter::once(first).chain(later) {
-            if let Ok(request) = borsh::from_slice::<Request>(&bytes) {
-                let reply = server.answer_request(inventory, &request);
-                send_message(
-                    peer.into(),
-                    Message::BackfillReply(encode(&(request.nonce, reply))),
-                );
-            }
-        }
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Server {
+/// Answers the requests of peers. It keeps the last rounds' files open until it is dropped.
+pub struct Server<F> {
     /// The value of [`Inventory::change_count`] at which the other fields were read.
     change_count: u64,
-    rounds: Vec<OpenRound>,
+    rounds: Vec<OpenRound<F>>,
     /// The encoded documents, the ending and the store of the round that was requested last.
     documents: Option<(RoundId, Vec<u8>)>,
     abandoned_documents: Option<(RoundId, Vec<u8>)>,
     ending: Option<(RoundId, PublishedEnding)>,
-    awards: Option<Arc<AwardStore>>,
+    awards: Option<Arc<dyn AwardFiles>>,
 }
 
 fn slice_plan(encoded_plan: &[u8], offset: u32) -> Option<Reply> {
@@ -100,12 +77,48 @@ fn slice_plan(encoded_plan: &[u8], offset: u32) -> Option<Reply> {
     Some(Reply::Plan(rest[..rest.len().min(REPLY_SIZE)].to_vec()))
 }
 
-impl Server {
-    pub fn answer_request(&mut self, inventory: &Inventory, request: &Request) -> Reply {
+impl<F> Default for Server<F> {
+    fn default() -> Self {
+        Self {
+            change_count: 0,
+            rounds: Vec::new(),
+            documents: None,
+            abandoned_documents: None,
+            ending: None,
+            awards: None,
+        }
+    }
+}
+
+impl<F: RoundFiles> Server<F> {
+    /// Returns the content of the reply to the [`Message::BackfillRequest`](tally_replica::Message::BackfillRequest)
+    /// with `bytes`, unless that is malformed.
+    pub fn handle_request(
+        &mut self,
+        inventory: &Inventory<impl Store<Files = F>>,
+        bytes: &[u8],
+    ) -> Option<Vec<u8>> {
+        let request: Request = borsh::from_slice(bytes).ok()?;
+        Some(encode(&(
+            request.nonce,
+            self.answer_request(inventory, &request),
+        )))
+    }
+
+    /// Returns the reply to `request`.
+    pub fn answer_request(
+        &mut self,
+        inventory: &Inventory<impl Store<Files = F>>,
+        request: &Request,
+    ) -> Reply {
         (self.read_reply(inventory, request)).unwrap_or(Reply::Unavailable)
     }
 
-    fn read_reply(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
+    fn read_reply(
+        &mut self,
+        inventory: &Inventory<impl Store<Files = F>>,
+        request: &Request,
+    ) -> Option<Reply> {
         let (storage, round) = (&*inventory.storage, request.round);
         let change_count = inventory.change_count.load(Ordering::Relaxed);
         if self.change_count != change_count {
@@ -118,10 +131,12 @@ impl Server {
             Query::Report => Some(Reply::Report(inventory.create_report(round)?.into())),
             Query::Ending => self.read_ending(storage, round),
             Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
-            Query::Selection => Some(Reply::Selection(storage.read_selection(round).ok()?.into())),
+            Query::Selection => Some(Reply::Selection(
+                storage.awards()?.read_selection(round).ok()?.into(),
+            )),
             Query::Awarded => {
-                let rounds = inventory.list_rounds();
-                let awarded = rounds.filter(|round| storage.has_awards(*round));
+                let (rounds, awards) = (inventory.list_rounds(), storage.awards()?);
+                let awarded = rounds.filter(|round| awards.has_awards(*round));
                 Some(Reply::Awarded(awarded.collect()))
             }
             Query::Documents(offset) => self.read_documents(storage, round, offset),
@@ -130,12 +145,21 @@ impl Server {
             }
             Query::BlockCount => Some(Reply::BlockCount(storage.read_block_count(round).ok()?)),
             Query::Notices(start) => self.read_notices(storage, round, start),
-            Query::Openings => storage.read_openings(round).ok()?.map(Reply::Openings),
+            Query::Openings => storage
+                .awards()?
+                .read_openings(round)
+                .ok()?
+                .map(Reply::Openings),
             _ => self.read_archive_part(inventory, request),
         }
     }
 
-    fn read_documents(&mut self, storage: &Storage, round: RoundId, offset: u32) -> Option<Reply> {
+    fn read_documents(
+        &mut self,
+        storage: &impl Store,
+        round: RoundId,
+        offset: u32,
+    ) -> Option<Reply> {
         if (self.documents.as_ref()).is_none_or(|(cached, _)| *cached != round) {
             let (plan, checkpoint) = storage.read_documents(round).ok()??;
             self.documents = Some((round, encode(&(select_documents(plan), checkpoint))));
@@ -145,7 +169,7 @@ impl Server {
 
     fn read_abandoned_documents(
         &mut self,
-        storage: &Storage,
+        storage: &impl Store,
         round: RoundId,
         offset: u32,
     ) -> Option<Reply> {
@@ -157,7 +181,7 @@ impl Server {
         slice_plan(&self.abandoned_documents.as_ref()?.1, offset)
     }
 
-    fn read_ending(&mut self, storage: &Storage, round: RoundId) -> Option<Reply> {
+    fn read_ending(&mut self, storage: &impl Store, round: RoundId) -> Option<Reply> {
         if (self.ending.as_ref()).is_none_or(|(cached, _)| *cached != round) {
             self.ending = Some((round, storage.find_ending(round).ok()??));
         }
@@ -166,15 +190,17 @@ impl Server {
 
     fn read_notices(
         &mut self,
-        storage: &Storage,
+        storage: &impl Store,
         round: RoundId,
         start: CarrierIndex,
     ) -> Option<Reply> {
         let checkpoint = storage.get_checkpoint(round)?.statement;
         let checkpoint = checkpoint.get_digest(&storage.get_chain());
-        let store = self.awards.insert(storage.open_award_store(round).ok()??);
+        let store = self
+            .awards
+            .insert(storage.awards()?.open_award_files(round).ok()??);
         let (mut notices, mut size) = (Vec::new(), 0);
-        for carrier in (start.0..store.carrier_count).map(CarrierIndex) {
+        for carrier in (start.0..store.carrier_count()).map(CarrierIndex) {
             if let Some((sealed, signature)) = store.read_notice(carrier).ok()? {
                 let notice = ExchangeSigned {
                     statement: Notice {
@@ -194,7 +220,11 @@ impl Server {
         Some(Reply::Notices(notices))
     }
 
-    fn read_archive_part(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
+    fn read_archive_part(
+        &mut self,
+        inventory: &Inventory<impl Store<Files = F>>,
+        request: &Request,
+    ) -> Option<Reply> {
         let state = inventory.get_state(request.round)?;
         if !matches!(state, ArchiveState::Complete { .. }) {
             return None;
@@ -247,7 +277,11 @@ impl Server {
         })
     }
 
-    fn open_round(&mut self, inventory: &Inventory, request: &Request) -> Option<&OpenRound> {
+    fn open_round(
+        &mut self,
+        inventory: &Inventory<impl Store<Files = F>>,
+        request: &Request,
+    ) -> Option<&OpenRound<F>> {
         let position = self
             .rounds
             .iter()

@@ -9,30 +9,33 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tally_protocol::{
     Certificate, Checkpoint, Committee, RoundId, ShardIndex, SigningKey, Timestamp, VerifiedRound,
     derive_delegated_key,
 };
 use tally_replica::{ArchivePlan, BatchSource};
 
-use super::Inventory;
-use super::protocol::ArchiveState;
-use crate::storage::{Abandonment, StoredRound};
+use crate::Inventory;
+use crate::Store;
+use crate::protocol::ArchiveState;
 
 /// A coordinator's plan, the checkpoint and the plan's batches.
-pub(super) type ControlArchive = (
+pub type ControlArchive = (
     Arc<ArchivePlan>,
     Certificate<Checkpoint>,
     Arc<dyn BatchSource + Send + Sync>,
 );
 
-/// Passes the chunks of the full archive, with the shards' parts, to its second argument. It blocks.
-pub(crate) type ShardReader =
-    Box<dyn Fn(ControlArchive, &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> + Send + Sync>;
+/// The bytes of a full archive. Reading them blocks.
+pub type ArchiveChunks = Box<dyn Iterator<Item = Result<Bytes>>>;
+
+/// Returns the full archive, with the shards' parts.
+pub(crate) type ShardReader = Box<dyn Fn(ControlArchive) -> Result<ArchiveChunks> + Send + Sync>;
 
 /// A coordinator's whole state for one shard, so an update that is lost or repeated does no harm.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct ShardUpdate {
+pub struct ShardUpdate {
     /// The known committees, as a committee file.
     chain: String,
     rounds: Vec<RoundUpdate>,
@@ -55,6 +58,7 @@ struct RoundUpdate {
 }
 
 impl ShardUpdate {
+    /// Whether no ended round has used the shard.
     pub fn is_empty(&self) -> bool {
         self.rounds.is_empty()
     }
@@ -62,7 +66,7 @@ impl ShardUpdate {
 
 /// What a shard's slot has of the ended rounds.
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ShardState {
+pub struct ShardState {
     /// See [`Inventory::find_pending`].
     pending: Option<String>,
     /// The rounds whose plan and batches it has.
@@ -70,19 +74,19 @@ pub(crate) struct ShardState {
     /// The rounds of which no peer supplies those, or retention has deleted them.
     unavailable_rounds: Vec<RoundId>,
     /// See [`Inventory::list_missing`].
-    pub(super) missing_rounds: Vec<RoundId>,
+    pub(crate) missing_rounds: Vec<RoundId>,
     batch_sizes: Vec<(RoundId, u64)>,
 }
 
 /// Whether the shards' parts of an archive can be read.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Availability {
+pub(crate) enum Availability {
     Complete,
     Pending,
     Unavailable,
 }
 
-impl Inventory {
+impl<S: Store> Inventory<S> {
     /// Returns the ended rounds that have used `shard`, as far as this coordinator has their manifests.
     fn list_rounds_with_shard(&self, shard: ShardIndex) -> Vec<RoundId> {
         let states = self.states.lock();
@@ -90,6 +94,7 @@ impl Inventory {
         rounds.map(|(round, _)| *round).collect()
     }
 
+    /// Returns whether an ended round has used `shard`.
     pub fn has_rounds_with_shard(&self, shard: ShardIndex) -> bool {
         !self.list_rounds_with_shard(shard).is_empty()
     }
@@ -114,9 +119,8 @@ impl Inventory {
                 });
             }
         }
-        let chain = String::from_utf8(storage.get_chain_text().into())?;
         Ok(ShardUpdate {
-            chain,
+            chain: storage.get_chain_text(),
             rounds,
             pending_close: *self.pending_close.lock(),
             round_trips_ms: [&self.round_trip, &self.max_round_trip]
@@ -148,7 +152,6 @@ impl Inventory {
             let is_selected = |round: &RoundId| self.get_state(*round).is_some_and(predicate);
             Vec::from_iter(self.list_rounds().filter(is_selected))
         };
-        let stored_rounds = storage.list_ended_rounds()?.into_iter();
         Ok(ShardState {
             pending: (running.map(|ended| format!("the end of round {}", ended.round)))
                 .or_else(|| self.find_pending()),
@@ -157,7 +160,7 @@ impl Inventory {
                 matches!(state, ArchiveState::Lost | ArchiveState::Expired)
             }),
             missing_rounds: self.list_missing(),
-            batch_sizes: Vec::from_iter(stored_rounds.map(|each| (each.round, each.batch_bytes))),
+            batch_sizes: storage.list_batch_sizes()?,
         })
     }
 
@@ -169,15 +172,12 @@ impl Inventory {
                 storage.report_suspect_round(round);
             }
             None if storage.can_be_abandoned(round) && !storage.is_abandoned(round) => {
-                storage.store_abandonment(round, Abandonment::Confirmed, ended.end_time)?;
+                storage.confirm_abandonment(round, ended.end_time)?;
                 storage.report_suspect_round(round);
             }
             _ => {}
         }
-        if let Some(seed) = &ended.seed {
-            storage.store_shard_key(round, &SigningKey::from_seed(seed))?;
-        }
-        storage.add_round(round)?;
+        storage.add_slot_round(round, ended.seed.as_ref().map(SigningKey::from_seed))?;
         if ended.is_exported && !storage.is_exported(round)? {
             storage.mark_exported(round, "see the coordinator's data directory")?;
         }
@@ -216,7 +216,7 @@ impl Inventory {
     }
 
     /// Returns whether this coordinator can read the parts of `round` that its first `shard_count` shards have.
-    pub(super) fn get_shard_availability(&self, round: RoundId, shard_count: u8) -> Availability {
+    pub(crate) fn get_shard_availability(&self, round: RoundId, shard_count: u8) -> Availability {
         let states = self.shard_states.lock();
         let get_availability = |index| match states.get(&ShardIndex(index)) {
             Some(state) if state.complete_rounds.contains(&round) => Availability::Complete,
@@ -226,20 +226,18 @@ impl Inventory {
         ((0..shard_count).map(get_availability).max()).unwrap_or(Availability::Complete)
     }
 
-    /// Lists the ended rounds on disk, with the batches of the shards at their last update.
-    pub fn list_stored_rounds(&self) -> Result<Vec<StoredRound>> {
-        let mut rounds = self.storage.list_ended_rounds()?;
+    /// Returns the size in bytes of the shards' batches of `round`, at their last update.
+    pub fn get_shard_batch_size(&self, round: RoundId) -> u64 {
         let states = self.shard_states.lock();
-        for (round, size) in states.values().flat_map(|state| &state.batch_sizes) {
-            if let Ok(index) = rounds.binary_search_by_key(round, |stored| stored.round) {
-                rounds[index].batch_bytes += size;
-            }
-        }
-        Ok(rounds)
+        let sizes = states.values().flat_map(|state| &state.batch_sizes);
+        sizes
+            .filter(|(other, _)| *other == round)
+            .map(|(_, size)| size)
+            .sum()
     }
 
     /// Returns the committee that certifies the outcomes of this log in `round`, and this node's key.
-    pub(super) fn load_signer(
+    pub(crate) fn load_signer(
         &self,
         round: RoundId,
         plan: &ArchivePlan,
