@@ -117,7 +117,7 @@ impl Checker<'_> {
     }
 
     /// Returns the latest close that `node` knows, or that a peer has known while the two were connected
-    /// for the last [`EXTENSION_TIMEOUT`].
+    /// for the last [`EXTENSION_TIMEOUT`]. A shard's replica learns that from its peers only through their log.
     fn find_expected_close(
         &self,
         round: RoundId,
@@ -131,8 +131,16 @@ impl Checker<'_> {
         let peers =
             self.timelines[&log].find_connected_nodes(node, self.scenario.nodes(), &interval);
         let entries = peers.iter().filter_map(|peer| known_times.get(&peer));
-        let times =
-            entries.filter_map(|(time, learned_at)| (*learned_at <= start).then_some(*time));
+        let shard = &self.get_round(round).logs[&log].shard;
+        let is_logged = |time: &Timestamp| {
+            log == LogId::Control
+                || shard
+                    .find_opening_time(*time)
+                    .is_some_and(|time| time <= start)
+        };
+        let times = entries
+            .filter_map(|(time, learned_at)| (*learned_at <= start).then_some(*time))
+            .filter(is_logged);
         Some(times.fold(own_time, Timestamp::max))
     }
 

@@ -181,6 +181,8 @@ fn create_suspension(seed: u64) -> Scenario {
         scenario.rounds[0].carrier_count,
         scenario.rounds[0].burst_period_ms,
     ) = (60, 2_000);
+    // Those that upload to one node only cannot have their bids counted through another.
+    scenario.rounds[0].has_faulty_carriers = true;
     let split = Fault::Partition(select_nodes(1..=2));
     let scenario = add_fault(scenario, FIRST_SHARD, -2_000..5_000, split);
     add_fault(scenario, SECOND_SHARD, -3_000..4_000, crash_nodes(1..=6))
@@ -335,6 +337,25 @@ fn shard_that_misses_an_extension_has_an_outage() {
     );
     scenario.rounds[0].extension_ms = Some((-1_500, 6_000));
     assert_eq!(run_to_result(&scenario).held_close_count, 1);
+}
+
+/// One replica's relay is too few for the shard's log, so its peers decline bids after the first close.
+#[test]
+fn extension_that_one_replica_knows_of_is_an_outage() {
+    let reports = run_cases(0..8, |seed| {
+        let lost_reports = Fault::InternalPartition(select_nodes(2..=4));
+        let mut scenario = add_fault(
+            create_scenario(seed, 4, 3, 2),
+            FIRST_SHARD,
+            -2_000..12_000,
+            lost_reports,
+        );
+        scenario.rounds[0].extension_ms = Some((-1_500, 7_000));
+        scenario.rounds[0].carrier_count = 20 + seed as u32;
+        scenario.rounds[0].has_faulty_carriers = true;
+        run_to_result(&scenario)
+    });
+    assert!(reports.iter().all(|report| report.held_close_count == 1));
 }
 
 /// The isolated replica cannot confirm its clock before the first close, and does not hear of the extension.
@@ -539,10 +560,35 @@ fn malicious_machines_change_no_total() {
             (0, 0),
             "{behaviour:?}"
         );
-        assert!(
-            behaviour != MaliciousBehaviour::FalseSummaryParts || !report.accused_nodes.is_empty()
-        );
     });
+}
+
+/// Two firms fetch the first shard's summaries. Whether they ask a malicious firm depends on the seed.
+#[test]
+fn sender_of_a_false_part_is_accused() {
+    let reports = run_cases(0..8, |seed| {
+        let (start, fault) = (
+            Close.offset_by(0),
+            Fault::InternalPartition(select_nodes(1..=2)),
+        );
+        let mut scenario = create_scenario(seed, 7, 5, 2).with_machine_fault(
+            FIRST_SHARD,
+            start,
+            end_at(Checkpoint),
+            fault,
+        );
+        scenario.malicious = [3, 4]
+            .map(|number| (NodeId(number), MaliciousBehaviour::FalseSummaryParts))
+            .into();
+        scenario.rounds[0].carrier_count = 10;
+        run_to_result(&scenario)
+    });
+    assert!(reports.iter().all(|report| report.skipped_round_count == 0));
+    let accusation_count = reports
+        .iter()
+        .filter(|report| !report.accused_nodes.is_empty())
+        .count();
+    assert!(accusation_count > 0);
 }
 
 #[test]
