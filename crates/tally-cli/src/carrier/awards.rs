@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::award_proof::ExportArguments;
 use super::bid_price::BidPrice;
-use super::recover::read_or_recover_carrier;
+use super::recovery::read_or_recover_carrier;
 use super::send::prove_in_parallel;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tally_client::BidPlan;
-use tally_protocol::api::Phase;
-use tally_protocol::{RoundId, Timestamp};
+use tally_protocol::RoundId;
 use tally_sheets::{
     DecimalSeparator, Format, Offer, OfferSheet, OtherRound, group_offers, read_offers,
     write_lane_sheet,
@@ -14,6 +13,7 @@ use tally_sheets::{
 use super::bid_price::format_steps;
 use super::confirmed::encrypt_offers;
 use super::preview::Preview;
+use super::progress::{describe_close, get_close_time};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
@@ -21,7 +21,6 @@ use crate::files::write_private_file;
 use crate::lane_errors::{LaneError, LaneErrors};
 use crate::output::Output;
 use crate::sheets::{InputErrors, confirm_warnings, print_warnings};
-use crate::time::format_time;
 
 /// Download the round's lanes as a sheet with an empty price column
 #[derive(clap::Args)]
@@ -76,28 +75,6 @@ pub struct PrepareArguments {
     yes: bool,
     #[command(flatten)]
     input: PreviewArguments,
-}
-
-/// Returns the close with extensions if the committee was asked, and otherwise the original one.
-pub(super) fn get_close_time(session: &Session) -> Timestamp {
-    session
-        .status
-        .filter(|_| session.is_current())
-        .and_then(|status| status.close_time)
-        .unwrap_or(session.round.manifest().close_time)
-}
-
-pub(super) fn describe_close(session: &Session) -> String {
-    let close_time = format_time(get_close_time(session));
-    match session.status.map(|status| status.phase) {
-        Some(Phase::KeyGeneration | Phase::Bidding) => format!("Bidding closes {close_time}."),
-        Some(Phase::Cancelled) => "The round is cancelled.".to_owned(),
-        Some(Phase::Closing) if session.status.is_some_and(|status| status.is_held) => format!(
-            "Bidding closed {close_time}, but the round is held: a new bid counts only if the exchange extends it."
-        ),
-        Some(_) => format!("Bidding closed {close_time}; new bids are refused."),
-        None => format!("The close is {close_time}, unless the round was extended."),
-    }
 }
 
 pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<ExitStatus> {

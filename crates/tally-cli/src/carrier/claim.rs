@@ -11,9 +11,9 @@ use tally_protocol::{ItemKind, LaneIndex, Price, Reason, Timestamp, get_wall_tim
 use tokio::time::error::Elapsed;
 
 use super::bid_price::BidPrice;
-use super::confirmed::LaneStep;
-use super::recover::{recover_items, recover_items_within};
+use super::recovery::{recover_items, recover_items_within};
 use super::retry::Retry;
+use super::schedule::LaneStep;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{STOLEN_KEY_ADVICE, VerdictSummary};

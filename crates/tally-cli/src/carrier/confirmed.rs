@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use anyhow::bail;
 use tally_client::{BidPlan, SavedLane, prepare_bid};
-use tally_protocol::{LaneIndex, UnitSteps};
 use tally_sheets::{Offer, group_offers};
 
 use super::bid_price::format_steps;
+use super::schedule::LaneStep;
 use super::send::prove_in_parallel;
 use super::session::{Carrier, Session};
 use crate::output::{Output, format_table};
@@ -20,9 +20,6 @@ use crate::round::format_lanes;
 
 const INTERRUPTED_PREPARE: &str =
     "an interrupted `prepare` has discarded the unsent bids: pass their sheet again";
-
-/// A lane, and the step of each offered unit.
-pub type LaneStep = (LaneIndex, UnitSteps);
 
 /// Makes `offers` the unsent bids of the carrier's saved book.
 pub fn encrypt_offers(

@@ -27,8 +27,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use super::confirmed::LaneStep;
-use super::send_time::Schedule;
+use super::schedule::{LaneStep, Schedule};
 use crate::exit::ExitStatus;
 
 /// The `--directory` option.

@@ -5,19 +5,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
-use tally_audit::Report;
+use tally_audit::{AuditError, Report};
 use tally_client::{Client, Dispute, Evidence, RowEvidence, Subject, Verdict};
 use tally_protocol::api::decode_base64;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{
-    Committee, Digest, ItemId, ItemKind, Reason, Receipt, Refusal, ShardIndex, Signed,
+    Committee, Digest, ItemId, ItemKind, Reason, Receipt, Refusal, RoundId, ShardIndex, Signed,
     VerifiedRound,
 };
 use tally_sheets::{MAX_RECEIPTS_FILE_SIZE, is_lane_id, read_receipts};
 
-use super::progress::{describe_kind, fetch_ending};
-use super::verify::audit_round;
+use super::ending::{describe_kind, fetch_ending};
+use crate::archive::audit_file;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
 use crate::network::block_on;
@@ -220,7 +220,7 @@ pub fn verify_receipts(
         Some(report) => (
             (report.round.clone())
                 .context("the archive's round was cancelled before it took bids")?,
-            super::verify::read_cancellation(report),
+            read_cancellation(report),
             describe_kind(report.cancellation.as_ref()),
         ),
         None => block_on(async {
@@ -304,4 +304,32 @@ pub fn verify_receipts(
         }
         _ => ExitStatus::Failed,
     })
+}
+
+pub fn audit_round(
+    committee: &Committee,
+    expected: RoundId,
+    path: &Path,
+    output: &Output,
+) -> anyhow::Result<Report> {
+    let report = match audit_file(committee, path, 0, output) {
+        Err(AuditError::Invalid(finding)) => {
+            return Err(ExitStatus::Failed.attach(anyhow::anyhow!(
+                "the archive is invalid: {finding}. If the committee has a successor, run `tally committee update`"
+            )));
+        }
+        result => result.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let actual = report.round_id;
+    ensure!(
+        actual == expected,
+        "the archive is of round {actual}, not {expected}: pass --round {actual}"
+    );
+    Ok(report)
+}
+
+/// Returns whether the archive's round was cancelled. A round with a result but no checkpoint may have
+/// been abandoned since.
+pub fn read_cancellation(report: &Report) -> Option<bool> {
+    (report.result.is_none() || report.checkpoint.is_some()).then_some(report.result.is_none())
 }

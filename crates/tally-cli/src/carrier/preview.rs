@@ -7,7 +7,7 @@ use tally_client::BidPlan;
 use tally_protocol::{Lane, Price, PriceTier, RoundId, Timestamp};
 use tally_sheets::{DECOY, Offer, group_offers};
 
-use super::bid::{describe_close, get_close_time};
+use super::progress::{describe_close, get_close_time};
 use super::session::{Carrier, Session};
 use crate::output::format_lane_table;
 

@@ -3,135 +3,17 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use tally_client::{
-    Client, ClientError, DocumentError, KnownSummaries, RoundStatus, SummaryLookup, decode_ending,
-};
-use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
-use tally_protocol::{
-    Cancellation, CancellationKind, Committee, LaneIndex, LaneSummary, ResultOverview, RoundEnding,
-    RoundId, get_wall_time,
-};
+use tally_client::{ClientError, KnownSummaries, RoundStatus, SummaryLookup};
+use tally_protocol::api::Phase;
+use tally_protocol::{LaneIndex, LaneSummary, ResultOverview, Timestamp, get_wall_time};
 
+use super::ending::{Ending, check_ending, describe_saved_ending, fetch_ending, is_abandonment};
 use super::session::Session;
 use crate::exit::ExitStatus;
-use crate::network::{attach_status, collect_statuses};
+use crate::network::attach_status;
 use crate::output::Output;
-use crate::round::{describe_phase, has_result};
-
-/// How long the other nodes get for their statuses once a quorum has answered.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// What the nodes say about the end of a round.
-pub struct Ending {
-    pub is_cancelled: bool,
-    /// The certified ending, if the round has one and a node still keeps it.
-    document: Option<Vec<u8>>,
-}
-
-impl Ending {
-    /// Returns the predicate of a sentence about the cancelled `round`.
-    pub fn describe(&self, committee: &Committee, round: RoundId) -> String {
-        describe_saved_ending(
-            committee,
-            round,
-            self.document.as_deref().unwrap_or_default(),
-        )
-    }
-}
-
-fn describe_saved_ending(committee: &Committee, round: RoundId, bytes: &[u8]) -> String {
-    match decode_ending(committee, round, bytes) {
-        Ok(RoundEnding::Cancelled { cancellation, .. }) => describe_kind(Some(&cancellation)),
-        _ => describe_kind(None),
-    }
-}
-
-/// Returns `was cancelled`, or how the round was voided and who may know its result.
-pub fn describe_kind(cancellation: Option<&Cancellation>) -> String {
-    let void = cancellation.filter(|cancellation| cancellation.kind != CancellationKind::Cancel);
-    void.map_or("was cancelled".to_owned(), Cancellation::describe)
-}
-
-/// Verifies the certified ending in `bytes`, and returns whether the round was cancelled.
-fn check_ending(
-    committee: &Committee,
-    round: RoundId,
-    bytes: &[u8],
-) -> Result<bool, DocumentError> {
-    let ending = decode_ending(committee, round, bytes)?;
-    Ok(!matches!(ending, RoundEnding::Completed { .. }))
-}
-
-/// Returns whether a weak quorum has answered `round_ended`. For an ending, and for any document of a round
-/// with a result, that means that the round was abandoned.
-fn is_abandonment(committee: &Committee, error: &ClientError) -> bool {
-    let ClientError::Unavailable { errors, .. } = error else {
-        return false;
-    };
-    let refusals = (errors.iter()).filter(|error| error.code() == Some(ErrorCode::RoundEnded));
-    refusals.count() >= committee.weak_quorum()
-}
-
-/// Returns whether `round`, whose ending no node serves, was cancelled. A certified result excludes a
-/// cancellation and a void, but not an abandonment.
-fn infer_cancellation(
-    committee: &Committee,
-    round: RoundId,
-    has_result: bool,
-    statuses: &[NodeStatus],
-) -> Option<bool> {
-    let is_listed = |status: &NodeStatus, is_cancelled| {
-        (status.ended_rounds.iter())
-            .any(|ended| (ended.round, ended.is_cancelled) == (round, is_cancelled))
-    };
-    let is_confirmed = |is_cancelled| {
-        let reports = (statuses.iter()).filter(|status| is_listed(status, is_cancelled));
-        reports.count() >= committee.weak_quorum()
-    };
-    if is_confirmed(true) {
-        return Some(true);
-    }
-    let is_undisputed = !statuses.is_empty()
-        && (statuses.iter()).all(|status| status.round <= round || is_listed(status, false));
-    (has_result && (is_undisputed || is_confirmed(false))).then_some(false)
-}
-
-/// Returns `None` if too few nodes answer.
-pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
-    let status = client.get_current_round().await.ok();
-    let is_cancelled = match status {
-        Some(status) if status.round <= round => {
-            (status.round, status.phase) == (round, Phase::Cancelled)
-        }
-        _ => {
-            let decode = |bytes: &[u8]| {
-                Ok(Ending {
-                    is_cancelled: check_ending(client.committee(), round, bytes)?,
-                    document: Some(bytes.to_vec()),
-                })
-            };
-            match client.get_document(round, "ending", None, decode).await {
-                Ok(ending) => return Some(ending),
-                Err(error) if is_abandonment(client.committee(), &error) => {
-                    return Some(Ending {
-                        is_cancelled: true,
-                        document: None,
-                    });
-                }
-                Err(_) => {}
-            }
-            let (has_result, statuses) = tokio::join!(
-                has_result(client, round),
-                collect_statuses(client, STRAGGLER_TIMEOUT)
-            );
-            infer_cancellation(client.committee(), round, has_result, &statuses)?
-        }
-    };
-    Some(Ending {
-        is_cancelled,
-        document: None,
-    })
-}
+use crate::round::describe_phase;
+use crate::time::format_time;
 
 impl Session {
     /// Returns the committee's state, if enough nodes answer.
@@ -325,5 +207,27 @@ impl Session {
         let result = (self.runtime).block_on(async { tokio::time::timeout(timeout, wait).await });
         self.status = None;
         result.unwrap_or(Ok(())).map_err(attach_status)
+    }
+}
+
+/// Returns the close with extensions if the committee was asked, and otherwise the original one.
+pub(super) fn get_close_time(session: &Session) -> Timestamp {
+    session
+        .status
+        .filter(|_| session.is_current())
+        .and_then(|status| status.close_time)
+        .unwrap_or(session.round.manifest().close_time)
+}
+
+pub(super) fn describe_close(session: &Session) -> String {
+    let close_time = format_time(get_close_time(session));
+    match session.status.map(|status| status.phase) {
+        Some(Phase::KeyGeneration | Phase::Bidding) => format!("Bidding closes {close_time}."),
+        Some(Phase::Cancelled) => "The round is cancelled.".to_owned(),
+        Some(Phase::Closing) if session.status.is_some_and(|status| status.is_held) => format!(
+            "Bidding closed {close_time}, but the round is held: a new bid counts only if the exchange extends it."
+        ),
+        Some(_) => format!("Bidding closed {close_time}; new bids are refused."),
+        None => format!("The close is {close_time}, unless the round was extended."),
     }
 }

@@ -13,7 +13,7 @@ use tally_protocol::{
 use tokio::runtime::Runtime;
 
 use super::directory::Directory;
-use super::progress::fetch_ending;
+use super::ending::fetch_ending;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::{attach_status, create_runtime};

@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::bid_price::BidPrice;
 use super::calendar::CalendarOption;
 use super::confirmed::describe_interrupted_sheet;
-use super::recover::RefreshOptions;
+use super::recovery::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;

@@ -1,18 +1,17 @@
 //! `tally carrier verify`: checks the saved verdicts, alone and against an archive.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use serde::Serialize;
-use tally_audit::{ArchiveState, AuditError, Report};
-use tally_protocol::{Claim, Committee, ItemKind, RoundId};
+use tally_audit::{ArchiveState, Report};
+use tally_protocol::{Claim, ItemKind, RoundId};
 
 use super::award_proof::verify_award;
-use super::evidence::{verify_dispute, verify_receipts};
-use super::recover::RefreshOptions;
+use super::evidence::{audit_round, read_cancellation, verify_dispute, verify_receipts};
+use super::recovery::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{VerdictRow, describe_cancellation, list_verdicts};
-use crate::archive::audit_file;
 use crate::exit::ExitStatus;
 use crate::output::{Output, format_table};
 
@@ -63,28 +62,6 @@ struct Summary<'a> {
     archive_state: Option<ArchiveState>,
     is_public_archive: bool,
     items: Vec<CheckedItem<'a>>,
-}
-
-pub fn audit_round(
-    committee: &Committee,
-    expected: RoundId,
-    path: &Path,
-    output: &Output,
-) -> anyhow::Result<Report> {
-    let report = match audit_file(committee, path, 0, output) {
-        Err(AuditError::Invalid(finding)) => {
-            return Err(ExitStatus::Failed.attach(anyhow::anyhow!(
-                "the archive is invalid: {finding}. If the committee has a successor, run `tally committee update`"
-            )));
-        }
-        result => result.with_context(|| format!("cannot read {}", path.display()))?,
-    };
-    let actual = report.round_id;
-    ensure!(
-        actual == expected,
-        "the archive is of round {actual}, not {expected}: pass --round {actual}"
-    );
-    Ok(report)
 }
 
 /// Returns whether the public `archive` counts the item of `row`, if it can tell.
@@ -197,12 +174,6 @@ impl Summary<'_> {
             session.describe_round()
         )
     }
-}
-
-/// Returns whether the archive's round was cancelled. A round with a result but no checkpoint may have
-/// been abandoned since.
-pub fn read_cancellation(report: &Report) -> Option<bool> {
-    (report.result.is_none() || report.checkpoint.is_some()).then_some(report.result.is_none())
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {

@@ -5,6 +5,7 @@ mod connectivity;
 pub mod identity;
 mod machines;
 pub mod node;
+mod reports;
 pub mod status;
 
 /// Returns `byte_count` in decimal gigabytes.

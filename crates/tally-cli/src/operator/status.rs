@@ -4,8 +4,9 @@ use serde::Serialize;
 use tally_protocol::ShardIndex;
 use tally_protocol::api::{ErrorCode, NodeStatus};
 
-use super::checks::{Check, NodeReport, NodeReports, format_checks, get_exit_status};
+use super::checks::{Check, NodeReport, format_checks, get_exit_status};
 use super::format_shards;
+use super::reports::NodeReports;
 use crate::committee::update_file;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;

@@ -27,7 +27,7 @@ use super::error::{ErrorCode, ErrorResponse, ServiceError};
 use super::events::EventPage;
 use super::registry::ServedCarrier;
 use super::round::ServedRound;
-use crate::carrier::bid::get_close_time;
+use crate::carrier::progress::get_close_time;
 
 const MAX_BODY_SIZE: usize = 16 << 20;
 const MAX_WAIT_MS: u64 = 60_000;

@@ -16,10 +16,9 @@ use super::admin_client::AdminClient;
 use super::capacity::check_capacity;
 use super::machine_checks::{check_machines, check_slots};
 use crate::exit::ExitStatus;
-use crate::operator::checks::{
-    Check, NodeReports, Severity, format_checks, get_exit_status, list_alarms,
-};
+use crate::operator::checks::{Check, Severity, format_checks, get_exit_status, list_alarms};
 use crate::operator::format_size;
+use crate::operator::reports::NodeReports;
 use crate::output::Output;
 
 /// Room for three rounds of 800,000 bids.

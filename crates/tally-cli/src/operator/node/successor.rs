@@ -12,7 +12,7 @@ use super::admin_client::AdminClient;
 use super::proposals::wait_for_approval;
 use crate::exit::ExitStatus;
 use crate::files::{read_committee, read_file};
-use crate::operator::checks::NodeReports;
+use crate::operator::reports::NodeReports;
 use crate::output::Output;
 
 /// Approve the committee that is to run the current round and all later ones. An approval cannot be
