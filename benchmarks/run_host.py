@@ -34,6 +34,8 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 PAGE_SIZE = os.sysconf("SC_PAGE_SIZE")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "resume": signal.SIGCONT}
+FAULT_ACTIONS = (*FAULT_SIGNALS, "replace")
+STATUS_FIELDS = ("accepted_bid_count", "verification_backlog", "is_recovering")
 METRIC_PATTERN = re.compile(r"^tally_(api_responses|job_seconds)_total\{(.*)\} (\S+)$", re.M)
 OMITTED_OUTPUTS = ("archive", "curves.csv", "results.csv")
 
@@ -70,15 +72,15 @@ def read_stat_file(path: Path) -> tuple[str, float, int]:
 
 
 class ProcessSampler:
-    """Sums CPU time by thread name. A thread that has ended keeps its last value."""
+    """Sums CPU time by thread name. An ended thread keeps its last value. The list may grow."""
 
     def __init__(self, process_ids: list[int]) -> None:
-        self.directories = [Path(f"/proc/{process_id}") for process_id in process_ids]
+        self.process_ids = process_ids
         self.threads: dict[Path, tuple[str, float]] = {}
 
     def read_counters(self) -> Sample:
         counters: dict[str, float] = {"resident_bytes": 0}
-        for directory in self.directories:
+        for directory in [Path(f"/proc/{process_id}") for process_id in self.process_ids]:
             try:
                 counters["resident_bytes"] += read_stat_file(directory / "stat")[2]
                 for thread in (directory / "task").iterdir():
@@ -106,7 +108,7 @@ class AdminClient:
         status = json.loads(self.fetch_text("status"))["node"]
         if status.get("close_time"):
             self.close_time_s = status["close_time"] / 1e3
-        return {name: status[name] for name in ("accepted_bid_count", "verification_backlog")}
+        return {name: status[name] for name in STATUS_FIELDS}
 
     def get_time_after_close(self) -> float:
         return time.time() - self.close_time_s
@@ -153,27 +155,40 @@ def start_machine_recording(directory: Path, process_ids: list[int], interface: 
 
 def parse_fault(text: str) -> tuple[int, str]:
     action, _, at_ms = text.partition(":")
-    if action not in FAULT_SIGNALS:
-        raise argparse.ArgumentTypeError(f"action {action!r} is none of {list(FAULT_SIGNALS)}")
+    if action not in FAULT_ACTIONS:
+        raise argparse.ArgumentTypeError(f"action {action!r} is none of {FAULT_ACTIONS}")
     return int(at_ms), action
 
 
 def run_node(arguments: argparse.Namespace, work_directory: Path) -> int:
     output_directory = arguments.output / f"node-{arguments.node}"
     output_directory.mkdir(parents=True)
-    shutil.copytree(arguments.committee, work_directory, dirs_exist_ok=True)
     config_path = work_directory / f"node-{arguments.node}" / "node.toml"
-    admin = AdminClient(tomllib.loads(config_path.read_text())["admin_listen"])
-    with (output_directory / "log").open("w") as log:
-        command = [arguments.tally, "node", "--config", config_path]
-        process = subprocess.Popen(command, stdout=log, stderr=log)
+    process_ids: list[int] = []
+
+    def start_on_empty_disk() -> subprocess.Popen[bytes]:
+        shutil.rmtree(work_directory)
+        shutil.copytree(arguments.committee, work_directory)
+        with (output_directory / "log").open("a") as log:
+            command = [arguments.tally, "node", "--config", config_path]
+            started = subprocess.Popen(command, stdout=log, stderr=log)
+        process_ids.append(started.pid)
+        return started
+
+    process = start_on_empty_disk()
     try:
-        start_machine_recording(output_directory, [process.pid], arguments.interface)
+        admin = AdminClient(tomllib.loads(config_path.read_text())["admin_listen"])
+        start_machine_recording(output_directory, process_ids, arguments.interface)
         start_recording(output_directory / "status.jsonl", SAMPLE_INTERVAL_S, admin.fetch_status)
         start_recording(output_directory / "metrics.jsonl", METRICS_INTERVAL_S, admin.fetch_metrics)
         for at_ms, action in sorted(arguments.fault):
             admin.wait_until_after_close(at_ms / 1e3)
-            process.send_signal(FAULT_SIGNALS[action])
+            if action == "replace":
+                process.kill()
+                process.wait()
+                process = start_on_empty_disk()
+            else:
+                process.send_signal(FAULT_SIGNALS[action])
             with (output_directory / "faults").open("a") as faults:
                 print(f"{action} at {admin.get_time_after_close():+.1f} s", file=faults)
         return process.wait()
@@ -238,7 +253,8 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         default=[],
         metavar="ACTION:MS",
-        help="kill, pause or resume the node at a time relative to the close, such as pause:-5000",
+        help="kill, pause, resume or replace the node at a time relative to the close, such as"
+        " pause:-5000; replace starts it again with an empty disk",
     )
     generators = roles.add_parser("generators", parents=[common])
     generators.set_defaults(run_role=run_generators)

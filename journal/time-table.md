@@ -235,3 +235,45 @@ The result is as fast as before. The p99 may be worse: it was also higher at [a 
 With arrival certificates and shards in the code, does Marketplace lose a timely bid without a fault, with paused and slow nodes, or with killed nodes and uneven traffic?
 How long do its pages wait for their lanes' results when the generators are not saturated? What limits one machine of 8 vCPUs with Tenfold's roster and lanes?
 One machine has a fifth of the cores. The smallest cluster has 21 nodes of 8 vCPUs, and 15 generators' machines for 150,000 pages.
+
+## The fourth table: Marketplace with `528768cd`
+
+One run each, on the same machines. *Paused* is five nodes from 5 s before the close, with two more 300 ms away throughout. *Killed* is five at 2 s before it, in a workload with `--uneven` and seed 8103.
+The limit is 3.0 s, for links that carry 41,000 bids/s, and 2.6 s for the uneven workload, whose spike is smaller. No result was held. The generators left their checks to `merge`, and were never saturated.
+
+| Fault | Lost | Receipt p50; p99 | Every bid decided | Every proof checked | Set closed | Result certified | Pages after it: 50%, 99%, all | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|---|
+| None | 0 | 0.39; 4.4 | 2.6, 2.8, 3.3 | 2.6, 3.3, 5.6 | 2.7 | **4.8,** 5.1, 6.4 | 0.6, 1.2, 2.2 | 1.05; 1.3 |
+| Paused | **272** | 0.53; 9.7 | 3.8, 5.3, 5.3 | 3.8, 9.6, 10.1 | 4.0 | 7.9, 10.4, 10.7 | 0.6, **9.9,** 23 | 1.08; 1.8 |
+| Killed, uneven | **3,686** | 0.41; 92 | 0.6, 0.6, 0.8 | 0.6, 0.6, 0.8 | 2.3 | 3.3, 3.3, 3.3 | 0.5, **12.4,** 30 | 1.00; 1.4 |
+
+The first two runs had 20,000 exact curves. In the third, 26,104 bids had no verdict when their generators gave up, so 5,513 curves were exact and the others within their bounds.
+
+| Window, median vCPUs of 8 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| No fault, the last 10 s | 3.18 | 0.41 | 0.38 | 0.26 | 1.28 | 0.27 | 2.04 | 10% | **1,313** | 1,580 | 32,216 |
+| Until the closed set, at 2.7 | 3.85 | 0.35 | 0.51 | 0.28 | 0.93 | 0.42 | 1.62 | 18% | 1,066 | 3,181 | 58,151 |
+| Until the result, at 5.1 | 3.73 | 0.30 | 0.08 | 0.15 | 0.58 | 0.11 | 2.83 | 11% | 315 | 4,923 | |
+| Paused, the last 10 s | 3.14 | 0.52 | 0.38 | 0.30 | 1.34 | 0.19 | 1.88 | 10% | **1,314** | 2,072 | 30,415 |
+| Until the closed set, at 4.0 | 2.77 | 0.47 | 0.40 | 0.24 | 0.98 | 0.35 | 2.76 | 16% | 784 | 5,070 | 45,994 |
+| Until the result, at 10.4 | 1.72 | 0.50 | 0.06 | 0.11 | 0.75 | 0.08 | **4.65** | 10% | 87 | 4,030 | |
+
+- **Without a fault the result is at 1.6 times its limit,** 2.2 s after the median node's last proof. The spike waits for the links, with a quarter of each machine idle. The last node lost 2.4 vCPUs to its host.
+- **The pages' 18 s of the second table were the generators'.** Each of their processes downloaded the whole result and checked 3,000,000 rows while the others' pages still waited.
+- **With faults, the pages of the failed nodes wait 10 to 30 s,** equally on every generators' machine, while the nodes are idle.
+- **With paused nodes the result waited for the 14th node's proofs,** at 6.4 s. I first took the idle time for a wait on a paused combiner. The two distant nodes were last, with a third of their machines idle.
+- **The 272 were the ends of seven uploads** of 82 to 259 bids, which began 1.4 to 2.2 s before the close on links of 7 to 36 Mbit/s.
+- **The 3,686 were all of brokers,** most of whom filled uplinks of 1 to 4 Mbit/s for a minute or more. Their bids got about 90% of the link, and *timely* assumes all of it. No other carrier lost a bid to the kill.
+  After the close those brokers went on uploading, only to be refused. Their queues are also the p99 of 92 s.
+
+| Steady for 30 s, with 400,000 carriers in the roster and 30,000 lanes | Lost | p50; p99 | Result | Workers | Outside | Idle | Mbit/s in; out |
+|---|---|---|---|---|---|---|---|
+| 35,000 bids/s | 0 | 0.42; **0.81** | 3.5 | 2.72 | 1.25 | 2.90 | 1,243; 1,425 |
+| 40,000 | **316** | 0.47; 1.31 | 3.3 | 3.29 | 1.31 | 1.77 | **1,421;** 1,557 |
+
+The tunnel carries about 1,450 Mbit/s, so the bytes of a bid limit this machine. The 316 were the end of one upload of 539 bids, which began 1,427 ms before the close on 37 Mbit/s and needed 427 ms.
+
+## The fifth question
+
+Which requests does an upload make when it loses its end under paused or killed nodes? Is Thursday's p99 worse than 0.4.0's on the same machines? How long do its declarations take, and its result after a split?
+These are figures of 21 nodes with 2 vCPUs, and six generators' machines.
