@@ -48,3 +48,11 @@ So 20 such machines can send the round, and encrypt it in a minute. The whole ro
 
 The last row still measures the generators. Their machine is saturated then, first by 1.4 Gbit/s of overviews, and then by the generators
 that have finished and check 8 million rows each. Use more machines for that figure.
+
+## Leaving the checks to `merge`
+
+That row was the cause of every slow page without a fault. After the result, each generator downloaded all curves, built an outcome for every row of the workload, sorted them and wrote its exports, beside generators whose pages still waited.
+With `--skip-checks` only generator 1 downloads the result, and none checks. In Marketplace the last page then had its lanes 2.2 s after the nodes, against 18 s; the client had changed in between too.
+
+A profile of one of its 15 machines, with 10,000 pages, showed nothing else worth removing. It was 90% idle while the pages opened, with 0.8% in inflating the terms, and 78% idle in the last seconds, mostly with the kernel and the tunnel.
+Encryption takes 1.0 ms a bid, before the schedule starts. So handshakes and parsing were wrong guesses, and I left them. What still spoils a run is a host that withholds half of a machine during a spike.

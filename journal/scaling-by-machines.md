@@ -74,3 +74,8 @@ The limit is the grace and 0.6 s of messages, since there was no backlog. It doe
   Three machines lost over 4 vCPUs to their hosts. On two of them 17,709 pages had no result when I stopped the nodes, 110 s after the close, although all their bids had verdicts.
   That resembles [the earlier collapse](time-table.md#invalid-runs-and-a-wrong-first-reading) of a starved machine, and is not traced.
 - The generators' estimate of their encryption was too low, so they extended the round. Generator 1 had the keys 9.5 s after its proposal.
+
+## The second question
+
+With pages that open at their shard's machine and the faster opening, decryption and declarations: does Tenfold meet its targets from the opening to the audit? Does it lose a bid if 14 firms each lose a machine at the peak,
+and does a replaced machine catch up under that load? What do four machines of 8 vCPUs sustain? The smallest cluster has 63 such machines, 21 more for the last question, and 18 for the generators.
