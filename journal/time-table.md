@@ -277,3 +277,23 @@ The tunnel carries about 1,450 Mbit/s, so the bytes of a bid limit this machine.
 
 Which requests does an upload make when it loses its end under paused or killed nodes? Is Thursday's p99 worse than 0.4.0's on the same machines? How long do its declarations take, and its result after a split?
 These are figures of 21 nodes with 2 vCPUs, and six generators' machines.
+
+## The fifth table: `38ee1a20` on 2 vCPUs
+
+One run each, on the same machines, with the seeds of the third table. The two slow nodes were now slowed only from 5 s before the close. The split divides the nodes 11 to 10, from 120 s before the close to 10 s after it. Every curve was exact, and no result was held.
+
+| Round | Lost | Receipt p50; p99 | Every bid decided | Set closed | Result certified | Limit | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|
+| Last-second, paused | **150** | 0.52; 24 | 17.1, 23.4, 24.1 | 8.7 | 25.8, 25.8, 29.2 | 8.2 | 1.25; 2.1 |
+| Last-second, killed | **77** | 0.57; 26 | 18.3, 22.6, 22.8 | 17.1 | 24.5, 24.6, 28.5 | 8.2 | 1.20; 1.9 |
+| Thursday | 0 | 0.40; **1.02** | 0.5, 0.5, 0.5 | 2.3 | 4.0, 4.0, 4.1 | 2.6 | 1.05; 1.1 |
+| Thursday with 0.4.0 | 0 | 0.38; **1.16** | 0.6, 0.6, 0.8 | 2.3 | 6.3, 6.3, 6.7 | 2.6 | 1.05; 1.1 |
+| Thursday, split | **2,937,** see below | 82; 135 | 45.8, 50.8, 57.5 | 33.2 | 51.8, 60.3, 69.1 | | 1.80; 5.0 |
+
+- **Thursday's p99 is not a regression.** On these machines 0.4.0 had the worse one. It follows the slowest hosts: node 17 had no idle time in the burst, and the median node a third.
+- **The traces explained the losses.** The 150 were two uploads to a slowed node, where TCP's slow start needs five round trips. The 77 were three uploads on about 2 Mbit/s that were in progress at the kill.
+  They also showed that `testnet init` had marked every node as behind a proxy, so that the clients of all earlier runs on separate machines staged their requests.
+- **The result came 42 s after the heal.** Until the set closed, the workers had 0.3 vCPUs while a node answered 420 outcome queries a second. Then the nodes verified 12,700 bids a second.
+  All 2,937 were lost on two generators' machines whose hosts withheld 3.4 and 4.6 vCPUs near the close, and 19 verdicts came 14 s after the result. The clients' queries and five connections a page had made that load.
+- Thursday's 753,536 declarations took 38 s, and concluding 6.8 s. The workers were reading the bids back from disk while the declarations arrived.
+- Three runs never started, which cost 8 core-hours. My script restarted each node without waiting for the others to stop, so empty nodes learned the previous run's blocks and waited for batches that nobody had.
