@@ -415,6 +415,10 @@ impl Replica {
         let (report, state) = (&mut self.report, coordinator.get_round_state());
         report.directive = coordinator.get_directive();
         report.round.0 = report.round.0.take().or(state.round);
+        let certified = report
+            .round()
+            .map(|round| round.certified().manifest.clone());
+        report.manifest.0 = certified.or(state.terms.map(|(manifest, _)| manifest));
         report.result.0 = report.result.0.take().or(state.result);
         let checkpoint = coordinator.get_latest_checkpoint();
         let get_round = |checkpoint: &Certificate<Checkpoint>| checkpoint.statement.round;

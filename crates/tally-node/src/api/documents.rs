@@ -128,6 +128,9 @@ impl FromRequestParts<Arc<Api>> for DocumentRequest {
 
 impl DocumentRequest {
     async fn respond(self, document: Document) -> HttpResult<Response> {
+        if matches!(document, Document::Result | Document::Overview) {
+            self.api.status.wait_for_announced_result(self.round).await;
+        }
         let encoder = get_encoder(self.api.clone(), self.round, document);
         let load = async move {
             let encode = encoder.await?;
@@ -262,6 +265,7 @@ pub(super) async fn get_excerpt(
     query: Result<Query<ExcerptParameters>, QueryRejection>,
 ) -> HttpResult<Vec<u8>> {
     let (lanes, loader) = (parse_lanes(query)?, api.clone());
+    api.status.wait_for_announced_result(round).await;
     let load = async move {
         let result = loader.get_result(round).await?;
         if loader.get_round(round).await?.0.manifest().format < Format::V5 {

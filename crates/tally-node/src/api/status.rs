@@ -10,8 +10,8 @@ use axum::http::{HeaderMap, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
-use tally_protocol::RoundStatus;
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
+use tally_protocol::{RoundId, RoundStatus};
 use tokio::sync::{Notify, watch};
 
 use super::Api;
@@ -29,6 +29,9 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a poll for a certificate waits for the result instead of reporting that decryption has begun.
 /// That report would cost a response for every page while the node decrypts.
 const DECRYPTION_REPORT_DELAY: Duration = Duration::from_secs(5);
+/// How long a request waits for a result that this node has announced and does not have yet. It is below
+/// the time after which a client asks another node.
+const ANNOUNCED_RESULT_TIMEOUT: Duration = Duration::from_millis(1_500);
 const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "via", "x-forwarded-for"];
 
 struct Snapshot {
@@ -78,14 +81,24 @@ impl Snapshot {
 }
 
 /// The text by which a long poll names a status.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Tag {
     text: String,
     /// That of the previous status, if a poll with it waits for the next one.
     deferred_text: Option<String>,
+    /// The round, if the status is in its claim period.
+    result_round: Option<RoundId>,
 }
 
 impl Tag {
+    fn from_own(status: RoundStatus) -> Self {
+        Self {
+            text: status.get_tag(),
+            deferred_text: None,
+            result_round: (status.phase == Phase::Claiming).then_some(status.round),
+        }
+    }
+
     fn from_certified(status: RoundStatus) -> Self {
         let closing = RoundStatus {
             phase: Phase::Closing,
@@ -94,6 +107,7 @@ impl Tag {
         Self {
             text: status.get_certified_tag(),
             deferred_text: (status.phase == Phase::Decrypting).then(|| closing.get_certified_tag()),
+            ..Self::from_own(status)
         }
     }
 }
@@ -115,6 +129,22 @@ pub(super) struct StatusCache {
     is_outdated: Notify,
     /// The tags of the latest snapshot's status, and of the latest certified one.
     tags: [watch::Sender<Option<Tag>>; 2],
+}
+
+impl StatusCache {
+    /// Waits briefly if this node relays that a weak quorum has the result of `round`, and lacks it itself.
+    /// Its pages ask at once, and an error would make them all connect to other nodes.
+    pub async fn wait_for_announced_result(&self, round: RoundId) {
+        let has_result = |tag: &Option<Tag>| {
+            tag.as_ref()
+                .is_some_and(|tag| tag.result_round == Some(round))
+        };
+        let [own, certified] = &self.tags;
+        if has_result(&certified.borrow()) && !has_result(&own.borrow()) {
+            let mut tags = own.subscribe();
+            drop(tokio::time::timeout(ANNOUNCED_RESULT_TIMEOUT, tags.wait_for(has_result)).await);
+        }
+    }
 }
 
 impl Api {
@@ -200,10 +230,7 @@ impl Api {
             let certified = status
                 .get_certificate()
                 .and_then(|signed| signed.get_status());
-            let own = Tag {
-                text: RoundStatus::from(status).get_tag(),
-                ..Tag::default()
-            };
+            let own = Tag::from_own(status.into());
             let tags = [Some(own), certified.map(Tag::from_certified)];
             for (sender, tag) in cache.tags.iter().zip(tags) {
                 if tag.is_some() {
@@ -265,7 +292,7 @@ pub(super) async fn get_status(
 
 #[cfg(test)]
 mod tests {
-    use tally_protocol::{Digest, RoundId};
+    use tally_protocol::Digest;
 
     use super::*;
 
@@ -279,6 +306,28 @@ mod tests {
             withdrawn_lane_count: 0,
             withdrawn_lanes_digest: Digest([0; 32]),
         })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn request_waits_briefly_for_a_result_that_the_node_has_announced() {
+        let cases = [
+            (Phase::Decrypting, 700, 0),
+            (Phase::Claiming, 700, 700),
+            (Phase::Claiming, 9_000, 1_500),
+        ];
+        for (certified, result_time_ms, expected_ms) in cases {
+            let (cache, start) = (StatusCache::default(), tokio::time::Instant::now());
+            cache.tags[1].send_replace(Some(create_tag(certified)));
+            let request = async {
+                cache.wait_for_announced_result(RoundId(1)).await;
+                start.elapsed().as_millis()
+            };
+            let get_result = async {
+                tokio::time::sleep(Duration::from_millis(result_time_ms)).await;
+                cache.tags[0].send_replace(Some(create_tag(Phase::Claiming)));
+            };
+            assert_eq!(tokio::join!(request, get_result).0, expected_ms);
+        }
     }
 
     #[tokio::test(start_paused = true)]

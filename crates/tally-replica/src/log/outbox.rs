@@ -106,15 +106,12 @@ impl Outbox {
         sender: NodeId,
         batch: Arc<Batch>,
     ) {
-        // A record that a node has acknowledged is fetched, and no longer pushed.
         if (batch.record())
             .is_some_and(|record| record.signer == sender && is_large(&record.statement.body))
-            && mempool
-                .availability
-                .get_acknowledgers(&batch.id())
-                .is_empty()
             && !mempool.availability.is_settled(&batch.id())
             && let children = list_children(context.committee(), sender, context.node)
+            && let children =
+                children.difference(mempool.availability.get_acknowledgers(&batch.id()))
             && !children.is_empty()
         {
             mempool.withhold_acknowledgement(batch.id());
@@ -239,6 +236,16 @@ mod tests {
         node.sent.iter().any(|message| {
             matches!(message, Message::Acknowledge(signed) if signed.statement.batches.contains(&id))
         })
+    }
+
+    #[test]
+    fn late_forwarder_still_serves_its_children() {
+        let (mut node, _) = Harness::start_voting();
+        let (round, body) = (ROUND, RecordBody::Propose(create_large_proposal(&node)));
+        let batch = Arc::new(Batch::from_record(node.sign(21, Record { round, body })));
+        node.acknowledge(6..=8, batch.id());
+        node.receive(21, Message::Batch(batch));
+        assert_eq!(list_large_pushes(&node).len(), 1);
     }
 
     #[test]

@@ -10,7 +10,8 @@ use bytes::{Buf, Bytes};
 use tally_crypto::Backend;
 use tally_protocol::encoding::{DecodeError, decode, decode_versioned, encode, encode_versioned};
 use tally_protocol::{
-    Committee, ItemKind, PublishedResult, ResultError, RoundError, VerifiedRound,
+    CertifiedRound, Committee, ItemKind, Manifest, PublishedResult, ResultError, RoundError,
+    VerifiedRound,
 };
 
 use super::{ControlReport, KINDS, Part, ShardReport};
@@ -123,8 +124,9 @@ impl ControlReport {
         let (previous, mut writer) = (previous.cloned().unwrap_or_default(), Writer::default());
         let header = (self.round_id, self.directive, self.opened_at);
         writer.write_bytes(encode_versioned(&header));
+        writer.write_part(&self.manifest, &previous.manifest, Writer::write_value);
         writer.write_part(&self.round, &previous.round, |writer, round| {
-            writer.write_value(round.certified())
+            writer.write_value(&round.certified().keys)
         });
         writer.write_part(&self.result, &previous.result, Writer::write_value);
         writer.write_part(&self.status, &previous.status, |writer, status| {
@@ -149,8 +151,18 @@ impl ControlReport {
     ) -> Result<Self, ReportError> {
         let (previous, mut reader) = (previous.cloned().unwrap_or_default(), Reader(bytes));
         let (round_id, directive, opened_at) = decode_versioned(&reader.read_bytes()?)?;
+        let manifest = reader.read_part(&previous.manifest, |reader| {
+            let manifest: Manifest = reader.read_value()?;
+            manifest.carriers.fill_caches();
+            Ok(manifest)
+        })?;
         let round = reader.read_part(&previous.round, |reader| {
-            Ok(VerifiedRound::new(committee, reader.read_value()?)?.with_backend(backend))
+            let error = || create_error("the report has keys and no manifest");
+            let (manifest, keys) = (manifest.0.clone().ok_or_else(error)?, reader.read_value()?);
+            Ok(
+                VerifiedRound::new(committee, CertifiedRound { manifest, keys })?
+                    .with_backend(backend),
+            )
         })?;
         let result = reader.read_part(&previous.result, |reader| {
             let result: PublishedResult = reader.read_value()?;
@@ -162,6 +174,7 @@ impl ControlReport {
             round_id,
             directive,
             opened_at,
+            manifest,
             round,
             result,
             status: reader.read_part(&previous.status, |reader| {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tally_protocol::api::NodeStatus;
 use tally_protocol::{
-    Certificate, Checkpoint, Directive, ItemKind, PublishedResult, RoundId, ShardIndex,
+    Certificate, Checkpoint, Directive, ItemKind, Manifest, PublishedResult, RoundId, ShardIndex,
     StatusCertificate, Timestamp, VerifiedRound,
 };
 
@@ -59,6 +59,8 @@ pub struct ControlReport {
     pub(crate) directive: Option<Directive>,
     /// From when a shard that cannot take bids has downtime.
     pub(crate) opened_at: Timestamp,
+    /// The adopted manifest. It crosses a link during the key generation, and not again with `round`.
+    pub(crate) manifest: Part<Manifest>,
     pub(crate) round: Part<VerifiedRound>,
     pub(crate) result: Part<PublishedResult>,
     pub(crate) status: Part<NodeStatus>,

@@ -21,6 +21,7 @@ fn create_control_report(harness: &Harness) -> ControlReport {
         directive: Some(Directive::CloseBids),
         opened_at: Timestamp(7),
         result: wrap(create_result(&round)),
+        manifest: Part(Some(round.certified().manifest.clone())),
         round: Part(Some(round)),
         ..harness.replica.get_control_report()
     }
@@ -32,6 +33,23 @@ fn decode_control_report(
     previous: Option<&ControlReport>,
 ) -> Result<ControlReport, ReportError> {
     ControlReport::decode(bytes, previous, &harness.committee, Backend::detect())
+}
+
+#[test]
+fn keys_follow_a_manifest_that_the_link_has_carried() {
+    let (harness, _) = Harness::start_voting();
+    let open = create_control_report(&harness);
+    let preparing = ControlReport {
+        round: Part(None),
+        result: Part(None),
+        ..open.clone()
+    };
+    let first = decode_control_report(&harness, concatenate(preparing.encode(None)), None).unwrap();
+    let bytes = concatenate(open.encode(Some(&preparing)));
+    let second = decode_control_report(&harness, bytes, Some(&first)).unwrap();
+    let round = second.round().unwrap();
+    assert_eq!(round.certified(), open.round().unwrap().certified());
+    assert!(first.manifest == Part(Some(round.certified().manifest.clone())));
 }
 
 #[test]
