@@ -25,7 +25,45 @@ A stored placement could name only machines that no longer exist, and then no an
 Two later findings:
 
 - **A caller that passed no round** got no verdict in a sharded round, although its bids counted. A model's check of the promises found that. The client now downloads the terms beside the first upload.
-- **Coordinators limited a run on separate machines,** because every page opened there before it moved. A page that has bid before now starts a later round at its last shard's machine. A first visit still starts at a coordinator.
+- **Coordinators limited a run on separate machines,** because every page opened there before it moved. A page that has bid before now starts a later round at its last shard's machine.
+
+## First visits
+
+Four machines a firm sustained only 2.8 times the rate of one, because every first visit cost a coordinator a handshake, the status and the terms.
+
+| Option | Verdict |
+|---|---|
+| The coordinator serves only the status and the placements, and the client then moves | Not built. It leaves every handshake there, and every page a second connection. |
+| Several addresses behind one name | Not built. It spreads the load, but each page still has to move to its shard. |
+| Signed placements as a hint in the committee file, and so in the page | **Built.** They are outside the fingerprint, and newer ones replace them, so a stale file still works. |
+
+The number of shards is only in the terms, so a client guesses the exchange's default, one for each machine. A page's key is encrypted until it is unlocked, so the page stores the public key with its routes.
+A browser without a key takes random machines, and moves once it has one. The generator models carriers that have enrolled in their browser, with a current file.
+A client sends the version of its placements, and gets an empty list if they are current. Two failed machines suffice to fall back to the coordinators while no node has confirmed the hints.
+
+Four firms of four processes served 2,000 pages and 30,000 lanes, with `testnet replay --processes-per-node 4 --tls --clients separate`. The builds ran alternately, three times each, at a load of 100 to 190.
+
+| Summed over the firms | Before | After |
+|---|---|---|
+| Downloads of the terms at the coordinators; at each other machine | 2,000; 0 | 478; 488 to 530 |
+| CPU time of the coordinators' API threads over that of another machine's | 3.2, 3.7, 2.7 | 1.9, 1.9, 1.8 |
+| Connections a page | 2.8, 3.0, 3.8 | 2.0, 2.4, 3.3 |
+
+The coordinators also answer the generator's monitor, about 5,000 to 7,700 statuses a run, which are most of their remaining requests. The remaining connections are the spare ones of a small round whose bids all come in the last 20 s.
+On separate machines at 151,000 bids/s, the coordinators' machines then had 2.52 idle vCPUs and the others 2.65, with 2.4 connections a page. That still exceeds the target of 2.
+
+The terms stay as they are. They have 2.1 MB, and 226 kB with gzip. Level 9 gives 218 kB, brotli 197 kB or with 2 s of work 181 kB, and gzip of the lanes by column 198 kB.
+Replicating one carrier's 20 bids moves about 1.8 MB, so none of these is worth a format change or a dependency.
+
+## Pages around the close
+
+| Found on separate machines | Cause | Fix |
+|---|---|---|
+| With five nodes paused or killed, 99% of the pages had the result 10 to 12 s late | A page asked a second node 12 s or more after the close, and spread its reconnection as if the whole crowd moved | It asks after 3 s without a report of the close, and moves within a sixteenth of that spread |
+| With seven coordinators lost, 2.7% of the pages had it 20 to 40 s late | Their machines announced the result about 0.7 s before they had it. Those pages opened 7 to 15 connections, which exceeds their budget of attempts. | Such a node holds the request for up to 1.5 s |
+| Status polls took about 0.3 of 2 vCPUs in a drain | Every page got three responses from the close to the result | The poll skips a decryption of under 5 s |
+
+Each has a test on a simulated clock. Their effects on a crowd were not measured here.
 
 ## Own lanes first
 

@@ -44,6 +44,19 @@ edit their files days apart all move within the same second, and no running slot
 
 The same test then found that a slot which waited to move served no ended round, because it was taken for one that the coordinator had only borrowed.
 
+Retention on the old machine learned of exports only through the updates for its remaining shards. So a machine that had lost its last used shard kept the bids for good. Every machine now gets an update of its own.
+
+### A coordinator that misses the key generation
+
+The round's keys then listed its identity for every shard, so it ran them all itself, at up to four times its share of the load.
+
+| Option | Verdict |
+|---|---|
+| A delegation after the keys are certified | Not built. Every receipt and certificate would have to carry it, in both verifiers. |
+| Shard keys that anyone can derive from the identity | Not built. One machine's secret key would reveal the identity. |
+| The firm stays out of its machines' shards | Not built. It would use up the faults that a small round tolerates today. |
+| A firm with machines delegates 16 keys at the start of each round | **Built.** The start is the previous round's end, usually days before the proposal. Other firms publish nothing more. |
+
 ### Public timings
 
 A machine's rate gives its shards' bid counts. The coordinator adds the machines' processor times and rates into its own spans when a client asks. An average of their activities would hide one saturated
@@ -70,4 +83,4 @@ The seam and the link add nothing measurable to the close. At this low rate, fou
 
 - Each shard's replica sizes its jobs and its backlog thresholds for the whole worker pool. Dividing the workers would starve a shard with a few large brokers; neither was measured.
 - A summary of hundreds of megabytes delays the other reports of its machine while it crosses the link.
-- A coordinator that missed the key generation runs all shards itself. Delegating the next round's keys in advance would avoid that.
+- A coordinator that is down from the start of a round until its keys still runs all shards itself.
