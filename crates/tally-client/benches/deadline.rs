@@ -23,7 +23,7 @@ use tally_protocol::api::ErrorCode;
 
 const CASE_COUNT: u64 = 60;
 const CARRIER_COUNT: usize = 12;
-const CLOSE: Duration = ms(30_000);
+const CLOSE: Duration = ms(10_000);
 
 /// Returns carriers whose uploads need up to 5 s, and could end 1 to 2 s before the close. Unless they
 /// `can_finish`, the close comes after 30 to 90% of that time.
@@ -59,7 +59,7 @@ fn add_overload(scenario: &mut Scenario, random: &mut ChaCha8Rng) {
     scenario.arrival_delay = ms(random.random_range(200..1_500));
     (scenario.commit_delay, scenario.backlog) = (ms(12_000), ms(5_000));
     // Its wait is the backlog that the nodes certify.
-    scenario.start_times.push(CLOSE - ms(11_000));
+    scenario.start_times.push(ms(0));
 }
 
 fn print_row(name: &str, can_finish: bool, adjust: impl Fn(&mut Scenario, &mut ChaCha8Rng) + Sync) {

@@ -5,34 +5,23 @@ use std::time::Duration;
 use tally_protocol::NodeId;
 use tally_protocol::api::HEARTBEAT_INTERVAL;
 
-use super::context::Context;
+use super::context::{Context, FINAL_PERIOD, MIN_WAIT, REPLY_MARGIN};
 use crate::RequestId;
 
-/// What a busy node or a lost packet may add to the time of a reply.
-const REPLY_MARGIN: Duration = Duration::from_millis(60);
-/// The same for a node that has shown since the request that it runs. It is more likely busy than stopped.
-const HEARD_MARGIN: Duration = Duration::from_millis(400);
-
-/// The same in an overload after the deadline, where replacing busy nodes would slow all of them down.
-const OVERLOAD_MARGIN: Duration = Duration::from_secs(3);
-
-/// Returns how long from `time` a silent node can be waited for, if further queries and a copy are to fit
-/// before the deadline.
-pub(super) fn get_spare_time(context: &Context, time: Duration) -> Duration {
-    (context.state.deadline).map_or(Duration::MAX, |deadline| {
-        deadline.saturating_sub(time + 2 * HEARD_MARGIN) / 2
-    })
-}
+/// What a busy node may add to the time of a reply, unless an overload is proven.
+const BUSY_MARGIN: Duration = Duration::from_millis(400);
+/// The longest time for which answers that yield no verdict excuse other requests.
+const MAX_DOWNLINK_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
-    /// The node sends heartbeats meanwhile. It has `allowance` to acknowledge the bytes, counted from
-    /// its last acknowledgement of any upload, and then `wait` to answer.
-    Upload { allowance: Duration, wait: Duration },
-    /// The first query at a node, which acknowledges it at once.
-    FirstQuery,
-    /// A long poll at a node that has answered before. If it has a wait, the node stalls by exceeding that.
-    Poll(Option<Duration>),
+    /// The node sends heartbeats meanwhile. It has this long to acknowledge the bytes, counted from
+    /// its last acknowledgement of any upload.
+    Upload(Duration),
+    /// A query at a further node, which acknowledges it at once. It names the silent node that has caused it.
+    Question(Option<NodeId>),
+    /// A long poll at a node that has answered before.
+    Poll,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,87 +29,68 @@ pub(super) struct Attempt {
     pub id: RequestId,
     pub node: NodeId,
     pub purpose: Purpose,
-    /// For a query, the node whose silence during an upload has caused it.
-    pub entry_node: Option<NodeId>,
+    /// How long the node may wait for a verdict.
+    pub wait: Duration,
     pub sent_at: Duration,
-    /// The round trips that the first byte takes.
-    pub round_trip_count: u32,
+    /// When the acknowledgement is due on an idle uplink, and when it came.
+    pub due_at: Duration,
     pub acknowledged_at: Option<Duration>,
+    /// When the first bytes of the answer came, and how many have.
+    pub body: Option<(Duration, usize)>,
+}
+
+/// Returns how long from `time` a silent node can be waited for, if further queries and a copy are to fit
+/// before the deadline.
+pub(super) fn get_spare_time(context: &Context, time: Duration) -> Duration {
+    let deadline = context.state.deadline.filter(|_| !context.is_overdue());
+    deadline.map_or(Duration::MAX, |deadline| {
+        deadline.saturating_sub(time + 2 * BUSY_MARGIN) / 2
+    })
 }
 
 impl Attempt {
     pub fn is_upload(&self) -> bool {
-        matches!(self.purpose, Purpose::Upload { .. })
+        matches!(self.purpose, Purpose::Upload(_))
     }
 
-    pub fn is_unacknowledged_upload(&self) -> bool {
-        self.is_upload() && self.acknowledged_at.is_none()
-    }
-
-    pub fn is_poll(&self) -> bool {
-        matches!(self.purpose, Purpose::Poll(_))
-    }
-
-    /// Returns whether it is a query that its node may keep waiting.
-    pub fn is_waiting_query(&self) -> bool {
-        self.is_poll() || !self.is_upload() && self.acknowledged_at.is_some()
-    }
-
-    /// Returns when the request stalls unless its node is heard, or `None` if it can wait for long.
-    pub fn get_stall_time(&self, context: &Context) -> Option<Duration> {
-        Some(self.get_due_time(context)?.max(context.get_downlink_time()))
+    /// Returns when the request stalls unless its node is heard.
+    pub fn get_stall_time(&self, context: &Context) -> Duration {
+        self.get_due_time(context).max(context.get_downlink_time())
     }
 
     /// Returns the same for an idle downlink.
-    fn get_due_time(&self, context: &Context) -> Option<Duration> {
-        let health = &*context.health;
-        let (record, round_trip) = (
-            health.get_record(self.node),
-            health.get_round_trip(self.node),
-        );
-        let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
-        if let Purpose::Poll(Some(wait)) = self.purpose {
-            return Some(first_byte_time + wait + OVERLOAD_MARGIN);
-        }
-        if self.is_waiting_query() {
-            return None;
-        }
-        if context.is_delay_proven() && context.is_overdue() {
-            let answer_time = first_byte_time.max(record.acknowledged_at) + OVERLOAD_MARGIN;
-            return Some(answer_time + health.upload_delay);
-        }
-        let Purpose::Upload { allowance, wait } = self.purpose else {
-            // Several silent nodes in a row are more likely all busy than all stopped.
-            let margin = match self.entry_node {
-                Some(_) => {
-                    get_spare_time(context, first_byte_time).clamp(REPLY_MARGIN, HEARD_MARGIN)
-                }
-                None => REPLY_MARGIN,
-            };
-            return Some(first_byte_time + margin + health.upload_delay);
+    fn get_due_time(&self, context: &Context) -> Duration {
+        let (health, record) = (&*context.health, context.health.get_record(self.node));
+        // In an overload after the deadline, replacing busy nodes would slow all of them down.
+        let max_margin = match context.is_overdue() && !context.state.proven_delay.is_zero() {
+            true => FINAL_PERIOD,
+            false => BUSY_MARGIN,
         };
-        let heard_at = record.heard_at.unwrap_or_default();
-        let answer_time = match self.acknowledged_at {
-            Some(time) => time + wait,
-            None => first_byte_time.max(record.acknowledged_at) + allowance,
+        let add_margin =
+            |time| time + get_spare_time(context, time).clamp(REPLY_MARGIN, max_margin);
+        let answer_time = match (self.purpose, self.acknowledged_at) {
+            (Purpose::Question(_), None) => return add_margin(self.due_at + health.upload_delay),
+            (Purpose::Question(_) | Purpose::Poll, _) => {
+                return self.due_at + health.upload_delay + self.wait + FINAL_PERIOD;
+            }
+            (Purpose::Upload(allowance), None) => {
+                self.due_at.max(record.acknowledged_at) + allowance
+            }
+            (Purpose::Upload(_), Some(time)) => time + self.wait,
         };
         // Heartbeats raise `upload_delay`, so it must not postpone `answer_time`.
-        let heartbeat_time =
-            first_byte_time.max(heard_at + HEARTBEAT_INTERVAL) + health.upload_delay;
-        let time = answer_time.min(heartbeat_time) + round_trip + REPLY_MARGIN;
-        if !self.is_unheard(context) {
-            // The margin shrinks with the time left, and is gone when only one more attempt fits.
-            let time_left = (context.state.deadline).and_then(|end| end.checked_sub(time));
-            let spare_time = time_left.map(|left| left.saturating_sub(HEARD_MARGIN) / 2);
-            return Some(time + HEARD_MARGIN.min(spare_time.unwrap_or(HEARD_MARGIN)));
+        let heartbeat_time = record.heard_at.unwrap_or_default() + HEARTBEAT_INTERVAL;
+        let round_trip = health.get_round_trip(self.node);
+        let time = answer_time.min(self.due_at.max(heartbeat_time) + health.upload_delay);
+        let time = time + round_trip + REPLY_MARGIN;
+        match context.state.deadline {
+            _ if context.is_overdue() || !self.is_unheard(context) => add_margin(time),
+            // A copy must leave in time, although this upload may only be unconfirmed.
+            Some(deadline) if heartbeat_time <= self.sent_at => {
+                time.min(deadline.saturating_sub(round_trip / 2 + REPLY_MARGIN))
+            }
+            _ => time,
         }
-        // An upload to another node must leave in time, although this one may only be unconfirmed.
-        let last_chance = (context.get_time_left())
-            .filter(|_| heard_at + HEARTBEAT_INTERVAL <= self.sent_at)
-            .map(|time_left| {
-                (context.now + time_left).saturating_sub(round_trip / 2 + REPLY_MARGIN)
-            });
-        Some(time.min(last_chance.unwrap_or(time)))
     }
 
     /// Returns whether no byte has come from the node since the request.
@@ -135,6 +105,24 @@ impl Attempt {
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {
-        (self.get_stall_time(context)).is_some_and(|time| context.now >= time)
+        context.now >= self.get_stall_time(context)
+    }
+
+    /// Returns whether the time to the deadline holds a copy of this upload, but no question before that.
+    pub fn is_last_chance(&self, context: &Context) -> bool {
+        let period = MIN_WAIT + 2 * context.health.get_round_trip(self.node);
+        context.get_time_left().is_some_and(|time| time <= period)
+    }
+
+    /// Notes that `size` bytes of the response have arrived. Line feeds precede the answer.
+    pub fn record_progress(&mut self, context: &mut Context, size: usize) {
+        if size >= 64 {
+            let (started_at, known_size) = self.body.get_or_insert((context.now, 0));
+            if context.now > *started_at + REPLY_MARGIN {
+                let added_size = size.saturating_sub(std::mem::replace(known_size, size));
+                let max_wait = context.limit_wait(MAX_DOWNLINK_TIME);
+                (context.state.downlink).add_part(context.now, added_size, max_wait);
+            }
+        }
     }
 }

@@ -1,22 +1,28 @@
-//! What the deliveries of one transfer share: its requests, its links, its deadline and its timer.
+//! What the deliveries of one transfer share: its requests, its deadline and its timer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, ShardIndex, Timestamp};
+use tally_protocol::{
+    CarrierIndex, Committee, NodeId, NodeSet, RoundId, ShardIndex, Timestamp, VerifiedRound,
+};
 
 use super::downlink::Downlink;
-use super::uplink::Uplink;
 use crate::health::HealthTable;
 use crate::operation::RequestTable;
 use crate::{Call, RequestId};
 
+/// Most verdicts take less than this.
+pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
+/// What a lost packet or a short stall of a node may add to the time of a reply.
+pub(super) const REPLY_MARGIN: Duration = Duration::from_millis(60);
+/// The deadline shortens no wait below this.
+pub(super) const MIN_WAIT: Duration = Duration::from_millis(200);
+/// How long a node may still admit items after the deadline that the client has estimated.
+pub(super) const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 /// This close to the deadline, all submissions may ask other nodes, and the queued ones are pipelined.
 pub(super) const FINAL_PERIOD: Duration = Duration::from_secs(3);
-/// The shortest time between two measurements of a node's reply time.
-const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
-/// The deadline shortens no wait below this.
-const MIN_WAIT: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(super) enum Pending {
@@ -27,25 +33,26 @@ pub(super) enum Pending {
     RateProbe,
 }
 
-/// What the deliveries of a transfer share.
 #[derive(Debug)]
 pub(super) struct SharedState {
     pub committee: Committee,
     /// The carrier's shard and its committee, in a round with several shards.
     pub shard: Option<(ShardIndex, Committee)>,
+    /// With these, one node's refusal of a bid's bytes, and of a duplicate, can be checked.
+    pub round: Option<Arc<VerifiedRound>>,
+    pub carrier_index: Option<CarrierIndex>,
     pub requests: RequestTable<Pending>,
-    pub uplink: Uplink,
     pub downlink: Downlink,
-    /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
-    pub measurement: Option<(RequestId, u32)>,
+    /// The node that gets the next uploads, in place of the client's preferred one.
+    pub target: Option<NodeId>,
+    /// The nodes that the uploads have left because they lag.
+    pub lagging_nodes: NodeSet,
     /// The longest delay of everyone's receipts that a node has proven.
     pub proven_delay: Duration,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
-    /// Whether a submission may need the uplink before the deadline, so that announced ones wait.
-    pub has_urgent_upload: bool,
-    /// The silent nodes about which an earlier delivery has a pending query.
-    pub suspected_nodes: NodeSet,
+    /// Whether no submission is queued or pipelined.
+    pub is_uplink_free: bool,
     pub created_at: Duration,
     pub deadline: Option<Duration>,
     pub clock_offset_ms: Option<i64>,
@@ -60,15 +67,6 @@ impl SharedState {
             None => self.committee.get_round_committee(round),
         }
     }
-
-    /// Returns the number with which `node` signs them. A node of a successor has its number in the
-    /// round's own committee.
-    pub fn find_signer(&self, round: RoundId, node: NodeId) -> Option<NodeId> {
-        let identity = &self.committee.get_member(node)?.public_key;
-        self.committee
-            .get_round_committee(round)
-            .find_node(identity)
-    }
 }
 
 /// What a delivery acts on.
@@ -80,7 +78,7 @@ pub(super) struct Context<'a> {
 
 impl Context<'_> {
     /// Returns whether `time` has come, and otherwise asks to be woken then.
-    pub fn poll_deadline(&mut self, time: Duration) -> bool {
+    pub fn poll_time(&mut self, time: Duration) -> bool {
         if time > self.now {
             self.state.next_wakeup = self.state.next_wakeup.min(Some(time));
         }
@@ -97,13 +95,20 @@ impl Context<'_> {
         self.state.deadline?.checked_sub(self.now)
     }
 
-    pub fn is_delay_proven(&self) -> bool {
-        !self.state.proven_delay.is_zero()
+    pub fn is_final(&self) -> bool {
+        self.get_time_left()
+            .is_some_and(|time| time <= FINAL_PERIOD)
     }
 
     /// Returns whether the deadline is known to have passed.
     pub fn is_overdue(&self) -> bool {
         (self.state.deadline).is_some_and(|deadline| self.now > deadline)
+    }
+
+    /// Returns whether the deadline has passed during the transfer, even if the client's clock is fast.
+    pub fn has_expired(&self) -> bool {
+        (self.state.deadline)
+            .is_some_and(|time| self.state.created_at < time && self.now >= time + CLOCK_MARGIN)
     }
 
     /// Shortens `wait` to half of the time to the deadline, so that another attempt can follow.
@@ -118,12 +123,16 @@ impl Context<'_> {
         self.state.downlink.get_busy_time().min(limit)
     }
 
+    /// Returns when the first byte of the response to a request that starts now is due.
+    pub fn get_first_byte_time(&self, node: NodeId) -> Duration {
+        self.now + self.health.get_round_trip(node) * self.health.count_round_trips(self.now, node)
+    }
+
     /// Returns the time on the committee's clocks, if a watch or the caller has given one.
     pub fn get_wall_time(&self) -> Option<Timestamp> {
         let offset_ms = self.health.clock_offset_ms.or(self.state.clock_offset_ms)?;
-        Some(Timestamp(
-            (self.now.as_millis() as u64).saturating_add_signed(offset_ms),
-        ))
+        let time_ms = (self.now.as_millis() as u64).saturating_add_signed(offset_ms);
+        Some(Timestamp(time_ms))
     }
 
     pub fn send_request(&mut self, node: NodeId, call: Call, pending: Pending) -> RequestId {
@@ -131,21 +140,14 @@ impl Context<'_> {
     }
 
     /// Opens a heartbeat stream from `node` unless one will last for a while. The request for the next
-    /// one can queue behind a window of uploads. It comes earlier if the uplink needs a measurement.
+    /// one can queue behind a window of uploads.
     pub fn request_heartbeats(&mut self, node: NodeId) {
-        let can_measure = self.state.uplink.can_measure();
-        let max_age = match can_measure && self.state.uplink.needs_measurement {
-            true => MEASUREMENT_INTERVAL,
-            false => HEARTBEAT_DURATION * 2 / 3,
-        };
         let is_recent = |pending: &Pending| {
             matches!(pending, Pending::Heartbeats(other, time)
-                if *other == node && self.now < *time + max_age)
+                if *other == node && self.now < *time + HEARTBEAT_DURATION * 2 / 3)
         };
         if !self.state.requests.pending.values().any(is_recent) {
-            let id = self.send_request(node, Call::Heartbeats, Pending::Heartbeats(node, self.now));
-            let round_trip_count = self.health.count_round_trips(self.now, node);
-            self.state.measurement = can_measure.then_some((id, round_trip_count));
+            self.send_request(node, Call::Heartbeats, Pending::Heartbeats(node, self.now));
         }
     }
 }

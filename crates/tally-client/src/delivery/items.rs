@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tally_protocol::api::StorageState;
 use tally_protocol::{
-    Answer, Answers, CarrierIndex, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason,
-    Refusal, RefusalScope, Signed, Submission, VerifiedRound,
+    Answer, Answers, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason, Refusal,
+    RefusalScope, Signed, Submission,
 };
 
 use super::context::SharedState;
@@ -49,13 +49,11 @@ fn implies_admission(reason: Reason, node: NodeId, entry_nodes: NodeSet) -> bool
 
 #[derive(Debug)]
 pub(super) struct ItemTracker {
-    /// With the round, one node's refusal of a bid's bytes can be checked.
-    pub round: Option<Arc<VerifiedRound>>,
-    /// With the carrier's index in the roster, one node's refusal of a duplicate can be checked.
-    pub carrier_index: Option<CarrierIndex>,
     /// The nodes that acknowledged an upload before the deadline, and did not answer it.
     pub timely_receivers: NodeSet,
     items: Vec<ItemReport>,
+    /// The indices of the verdicts that the caller has not taken.
+    unreported: Vec<usize>,
     /// For each item, the latest refusal of each node.
     refusals: Vec<Vec<NodeRefusal>>,
     /// Whether a node that got an upload has said that it holds the submission, and so that it was on time.
@@ -72,8 +70,7 @@ impl ItemTracker {
         };
         let items: Vec<_> = submission.items().map(create_report).collect();
         Self {
-            round: None,
-            carrier_index: None,
+            unreported: Vec::new(),
             timely_receivers: NodeSet::default(),
             is_admitted: false,
             refusals: vec![Vec::new(); items.len()],
@@ -89,25 +86,33 @@ impl ItemTracker {
         self.items
     }
 
+    pub fn count_unknown(&self) -> usize {
+        (self.items.iter().filter(|item| item.latency.is_none())).count()
+    }
+
     pub fn is_complete(&self) -> bool {
-        self.items.iter().all(|item| item.latency.is_some())
+        self.count_unknown() == 0
     }
 
-    /// Returns the ids without a verdict.
-    pub fn get_unknown_ids(&self) -> Vec<ItemId> {
-        self.items
-            .iter()
-            .filter(|item| item.latency.is_none())
-            .map(|item| item.id)
-            .collect()
+    /// Returns the ids without a verdict, or else those that are `late`.
+    pub fn get_open_ids(&self) -> Vec<ItemId> {
+        let reason = self.is_complete().then_some(Reason::Late);
+        let is_open = |item: &&ItemReport| {
+            item.latency.is_none() || reason.is_some() && item.verdict.reason() == reason
+        };
+        Vec::from_iter(self.items.iter().filter(is_open).map(|item| item.id))
     }
 
-    pub fn get_late_ids(&self) -> Vec<ItemId> {
-        self.items
-            .iter()
-            .filter(|item| item.verdict.reason() == Some(Reason::Late))
-            .map(|item| item.id)
-            .collect()
+    /// Returns the new verdicts with their indices. An entry node can correct `late` until the delivery `is_finished`.
+    pub fn take_verdicts(
+        &mut self,
+        is_finished: bool,
+    ) -> impl Iterator<Item = (usize, &ItemReport)> {
+        let items = &self.items;
+        let is_final = move |index: &mut usize| {
+            is_finished || items[*index].verdict.reason() != Some(Reason::Late)
+        };
+        (self.unreported.extract_if(.., is_final)).map(move |index| (index, &items[index]))
     }
 
     /// Returns the nodes that have signed a refusal of every item without a verdict.
@@ -132,12 +137,11 @@ impl ItemTracker {
     }
 
     fn set_verdict(&mut self, id: ItemId, verdict: &Verdict, latency: Duration) {
-        for item in self
-            .items
-            .iter_mut()
-            .filter(|item| item.id == id && item.latency.is_none())
-        {
-            (item.verdict, item.latency) = (verdict.clone(), Some(latency));
+        for (index, item) in self.items.iter_mut().enumerate() {
+            if item.id == id && item.latency.is_none() {
+                (item.verdict, item.latency) = (verdict.clone(), Some(latency));
+                self.unreported.push(index);
+            }
         }
     }
 
@@ -146,8 +150,7 @@ impl ItemTracker {
         &mut self,
         state: &SharedState,
         submission: &Submission,
-        node: NodeId,
-        entry_nodes: NodeSet,
+        (node, entry_nodes): (NodeId, NodeSet),
         answers: Answers,
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
@@ -178,20 +181,17 @@ impl ItemTracker {
         let Some(refusal) = answers.refusal.map(Arc::new) else {
             return Ok(Refused::Nothing);
         };
-        if state.find_signer(round, node) != Some(refusal.signer) {
+        // A node of a successor signs with its number in the round's own committee.
+        let own_committee = state.committee.get_round_committee(round);
+        let member = state.committee.get_member(node);
+        if member.and_then(|member| own_committee.find_node(&member.public_key))
+            != Some(refusal.signer)
+        {
             return Err(EvidenceError::Mismatch("node"));
         }
         refusal.verify(committee)?;
         if submission.header().kind == ItemKind::Bid {
-            let round = self.round.as_deref();
-            for (id, verdict) in check_screened_bids(
-                committee,
-                round,
-                self.carrier_index,
-                submission,
-                &refusal,
-                &firsts,
-            )? {
+            for (id, verdict) in check_screened_bids(state, submission, &refusal, &firsts)? {
                 self.set_verdict(id, &verdict, latency);
             }
         }
@@ -209,7 +209,8 @@ impl ItemTracker {
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
         let (mut is_relevant, mut needs_bytes) = (false, false);
-        for (item, refusals) in self.items.iter_mut().zip(&mut self.refusals) {
+        for (index, item) in self.items.iter_mut().enumerate() {
+            let refusals = &mut self.refusals[index];
             let Some(reason) = Subject::new(submission, item.id).find_reason(&refusal.statement)
             else {
                 continue;
@@ -253,6 +254,7 @@ impl ItemTracker {
                     ),
                 };
                 item.latency = Some(latency);
+                self.unreported.push(index);
             }
         }
         match refusal.statement.scope {

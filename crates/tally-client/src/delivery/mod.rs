@@ -1,32 +1,24 @@
-//! Gets a verdict on a carrier's submissions (`docs/clients.md`, journal/quiet-client.md).
+//! Gets a verdict on a carrier's submissions (`docs/clients.md`, journal/delivery-machine.md).
 //!
 //! Each module uses only those below it.
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `transfer` | Starts the submissions in order, and routes the responses |
-//! | `pipeline` | How the last submissions share a few requests |
+//! | `transfer` | Runs the uplink and the deliveries, and routes the responses |
+//! | `uplink` | Which queued submissions go next, and in which requests |
 //! | `rate_probe` | Whether another node is faster than a slow entry node |
-//! | `requests` | The state of one submission, and the requests that it calls for |
-//! | `replies` | What a response changes for that submission |
-//! | `submission` | What is known about it, and its pending requests |
+//! | `requests`, `replies` | The transitions of a submission's state, on time and on responses |
+//! | `submission` | That state, and what else is known about the submission |
 //! | `schedule` | When a late verdict makes it ask one more node |
-//! | `polls` | Which nodes get a long poll, and when |
-//! | `late` | Whether an item that does not count was on time |
 //! | `attempt` | When a request has stalled |
-//! | `context` | What the submissions of a transfer share |
-//! | `uplink` | How many bytes may be unacknowledged |
-//! | `downlink` | Whether receipts delay the other responses |
 //! | `report`, `items`, `own_check` | Which answers prove a verdict |
+//! | `context`, `downlink` | What the submissions of a transfer share |
 
 mod attempt;
 mod context;
 mod downlink;
 mod items;
-mod late;
 mod own_check;
-mod pipeline;
-mod polls;
 mod rate_probe;
 mod replies;
 mod report;

@@ -5,25 +5,22 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
-use tally_protocol::{
-    CarrierIndex, Committee, Item, ItemId, Reason, Receipt, Refusal, Signed, Submission,
-    VerifiedRound,
-};
+use tally_protocol::{Item, ItemId, Reason, Receipt, Refusal, Signed, Submission};
 
+use super::context::SharedState;
 use crate::{Evidence, EvidenceError, Subject, Verdict};
 
 /// Returns the verdicts on the bids of `submission` that `refusal` says were screened out, or an error
 /// if that is untrue. `firsts` has the node's receipt of the accepted bid for each duplicate. An invalid bid
-/// needs the `round`, and a duplicate the `carrier_index`.
+/// needs the `round` of `state`, and a duplicate its `carrier_index`.
 pub(super) fn check_screened_bids(
-    committee: &Committee,
-    round: Option<&VerifiedRound>,
-    carrier_index: Option<CarrierIndex>,
+    state: &SharedState,
     submission: &Submission,
     refusal: &Arc<Signed<Refusal>>,
     firsts: &[(ItemId, Receipt)],
 ) -> Result<Vec<(ItemId, Verdict)>, EvidenceError> {
-    let carrier = &submission.header().carrier;
+    let (carrier, round_id) = (&submission.header().carrier, submission.header().round);
+    let round = (state.round.as_deref()).filter(|round| round.id() == round_id);
     let (mut verdicts, mut invalid_bids, mut reasons) =
         (Vec::new(), Vec::<(_, &Item)>::new(), Vec::new());
     for (id, item) in submission.items() {
@@ -34,7 +31,8 @@ pub(super) fn check_screened_bids(
         };
         let mut first = None;
         if reason == Reason::Duplicate {
-            let Some(carrier_index) = carrier_index.or_else(|| round?.find_carrier(carrier)) else {
+            let Some(carrier_index) = state.carrier_index.or_else(|| round?.find_carrier(carrier))
+            else {
                 continue;
             };
             let entry = firsts.iter().find(|(duplicate_id, _)| *duplicate_id == id);
@@ -43,7 +41,7 @@ pub(super) fn check_screened_bids(
                     (first.outcome.carrier, first.outcome.lane) == (carrier_index, item.lane)
                 })
                 .ok_or(EvidenceError::MissingFirstReceipt)?;
-            subject.verify_first(committee, Some(receipt))?;
+            subject.verify_first(state.get_signing_committee(round_id), Some(receipt))?;
             first = Some(receipt.clone());
         } else if round.is_none() {
             continue;

@@ -1,134 +1,125 @@
 //! Finds out whether a slow upload is slow because of its node (journal/bug-slow-entry-node.md).
 //!
 //! The client's own uplink may be the cause, and then a copy would make the upload late. So the client
-//! times a query of 4 kB at another node, and moves only if that is much faster.
+//! times a heartbeat and up to two padded queries at another node, and moves only if that is much faster.
 
 use std::time::Duration;
 
 use tally_protocol::api::OutcomesRequest;
 use tally_protocol::{ItemId, NodeId, NodeSet, Submission};
 
-use super::context::{Context, Pending};
-use crate::health::MIN_ATTEMPT_INTERVAL;
+use super::context::{Context, MIN_WAIT, Pending};
+use crate::health::{MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL};
 use crate::{Call, RequestId};
 
-/// The ids of a probe, and about its bytes.
-const PROBE_ID_COUNT: usize = 60;
-const PROBE_SIZE: f64 = 4_096.0;
+/// The ids of each request of a probe. The last is sent only if the one before was too small to time.
+const ID_COUNTS: [usize; 3] = [0, 60, Submission::MAX_ITEMS];
+/// The bytes of an id in a query.
+const ID_SIZE: f64 = 68.0;
 /// A shorter transfer time is within the jitter of a round trip.
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(20);
-/// How much longer than the slow node's another round trip can be. The rest is a queue on the uplink.
-const MAX_ROUND_TRIP_DIFFERENCE: Duration = Duration::from_millis(100);
-/// The time until the next node is tried, if this one has not answered and if it has.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const PROBE_INTERVAL: Duration = Duration::from_secs(4);
-/// For one slow node, the most nodes that are connected to, and the most that get a probe.
-const MAX_NODE_COUNT: usize = 4;
-const MAX_PROBE_COUNT: usize = 2;
-/// An upload is at risk if the time to the deadline is less than this multiple of the time that it needs.
-const RISK_FACTOR: f64 = 8.0;
-/// The other node must be this many times faster, since unacknowledged uploads start over.
-const RATE_FACTOR: f64 = 2.0;
+/// For one slow node, no further node is tried after this many requests.
+const MAX_REQUEST_COUNT: usize = 4;
 
+/// The path to a node, with its rate in bytes per second.
 #[derive(Clone, Copy, Debug)]
-enum Stage {
-    /// A heartbeat opens the connection and measures its round trip.
-    Connecting,
-    /// The probe was sent at this time.
-    Sending(Duration),
+pub(super) struct Path {
+    pub node: NodeId,
+    pub rate: f64,
+    pub round_trip: Duration,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct RateProbe {
-    request: Option<(RequestId, NodeId, Stage)>,
+    /// The pending request, its index in [`ID_COUNTS`], and when it was sent.
+    request: Option<(RequestId, usize, Duration)>,
+    /// What the last probe has shown so far.
+    path: Option<Path>,
     tried: NodeSet,
-    probe_count: usize,
+    request_count: usize,
     next_probe_at: Duration,
     max_round_trip: Duration,
-    /// The last node that has answered a probe, and its rate in bytes per second.
-    result: Option<(NodeId, f64)>,
 }
 
 impl RateProbe {
-    /// Probes another node if that is due. Returns the slow node and a faster one, once there is one.
-    pub fn find_faster_node(&mut self, context: &mut Context) -> Option<(NodeId, NodeId)> {
-        let (now, uplink) = (context.now, &context.state.uplink);
-        let (slow_node, rate) = uplink.find_slow_node(now, context.health)?;
-        let needed_time = uplink.get_remaining_size() as f64 / rate;
-        if needed_time * RISK_FACTOR < context.get_time_left()?.as_secs_f64() {
-            return None;
-        }
-        if let Some((node, probed_rate)) = self.result
-            && node != slow_node
-            && probed_rate > RATE_FACTOR * rate
+    /// Probes another node if that is due. Returns one that is twice as fast as the `slow` path, since
+    /// unacknowledged uploads start over.
+    pub fn find_faster_node(&mut self, context: &mut Context, slow: Path) -> Option<NodeId> {
+        if let Some(path) = self.path.filter(|path| path.node != slow.node)
+            && (path.rate > 2.0 * slow.rate || path.round_trip < slow.round_trip / 2)
         {
+            *self = Self {
+                request: self.request,
+                ..Self::default()
+            };
             self.cancel_request(context);
-            *self = Self::default();
-            return Some((slow_node, node));
+            return Some(path.node);
         }
-        let can_be_faster = PROBE_SIZE / MIN_TRANSFER_TIME.as_secs_f64() > RATE_FACTOR * rate;
-        if can_be_faster
-            && self.tried.len() < MAX_NODE_COUNT
-            && self.probe_count < MAX_PROBE_COUNT
-            && context.poll_deadline(self.next_probe_at)
+        let max_rate = ID_SIZE * ID_COUNTS[2] as f64 / MIN_TRANSFER_TIME.as_secs_f64();
+        if (max_rate > 2.0 * slow.rate || !slow.round_trip.is_zero())
+            && self.request_count < MAX_REQUEST_COUNT
+            && context.poll_time(self.next_probe_at)
         {
-            let node = (context.health).choose_node(now, self.tried.union(slow_node.into()))?;
-            (context
-                .health
-                .reserve_node(now, node, Some(MIN_ATTEMPT_INTERVAL)))
-            .ok()?;
+            let (now, health) = (context.now, &mut *context.health);
+            let node = health.choose_node(now, self.tried.union(slow.node.into()))?;
+            (health.reserve_node(now, node, Some(MIN_ATTEMPT_INTERVAL))).ok()?;
             self.tried.insert(node);
-            self.max_round_trip =
-                context.health.get_round_trip(slow_node) + MAX_ROUND_TRIP_DIFFERENCE;
-            self.start_request(context, node, Call::Heartbeats, Stage::Connecting);
+            // The rest of a longer round trip is a queue on the uplink.
+            self.max_round_trip = health.get_round_trip(slow.node) + MIN_WAIT / 2;
+            self.path = Some(Path {
+                node,
+                rate: 0.0,
+                round_trip: Duration::MAX,
+            });
+            self.send_request(context, node, Call::Heartbeats, 0);
         }
         None
     }
 
-    fn cancel_request(&mut self, context: &mut Context) -> Option<(NodeId, Stage)> {
-        let (id, node, stage) = self.request.take()?;
+    fn cancel_request(&mut self, context: &mut Context) -> Option<(usize, Duration)> {
+        let (id, stage, sent_at) = self.request.take()?;
         context.state.requests.cancel_request(id);
-        Some((node, stage))
+        Some((stage, sent_at))
     }
 
-    fn start_request(&mut self, context: &mut Context, node: NodeId, call: Call, stage: Stage) {
+    fn send_request(&mut self, context: &mut Context, node: NodeId, call: Call, stage: usize) {
         self.cancel_request(context);
         self.request = Some((
             context.send_request(node, call, Pending::RateProbe),
-            node,
             stage,
+            context.now,
         ));
-        self.next_probe_at = context.now + context.limit_wait(2 * PROBE_TIMEOUT) / 2;
+        self.request_count += 1;
+        self.next_probe_at = context.now + context.limit_wait(SHORT_ATTEMPT_INTERVAL) / 2;
     }
 
     /// Handles the start of the response to the pending request. `submission` is any of the transfer.
     pub fn handle_progress(&mut self, context: &mut Context, submission: &Submission) {
-        match self.cancel_request(context) {
-            Some((node, Stage::Connecting)) => {
-                let call = Call::Outcomes {
-                    round: submission.header().round,
-                    query: OutcomesRequest {
-                        kind: submission.header().kind,
-                        ids: vec![ItemId([0; 32]); PROBE_ID_COUNT],
-                        submission: None,
-                        batch: None,
-                        entry_node: None,
-                        arrival: None,
-                    },
-                    wait: Duration::ZERO,
-                    is_first: true,
-                };
-                self.probe_count += 1;
-                self.start_request(context, node, call, Stage::Sending(context.now));
-            }
-            Some((node, Stage::Sending(sent_at))) => {
-                let round_trip = context.health.get_round_trip(node).min(self.max_round_trip);
-                let transfer_time = context.now.saturating_sub(sent_at + round_trip);
-                let rate = PROBE_SIZE / transfer_time.max(MIN_TRANSFER_TIME).as_secs_f64();
-                self.result = Some((node, rate));
-                self.next_probe_at = context.now + PROBE_INTERVAL;
-            }
-            None => {}
+        let (Some((stage, sent_at)), Some(path)) = (self.cancel_request(context), &mut self.path)
+        else {
+            return;
+        };
+        let (node, elapsed) = (path.node, context.now - sent_at);
+        let round_trip = context.health.get_round_trip(node).min(self.max_round_trip);
+        let duration = elapsed.saturating_sub(round_trip).max(MIN_TRANSFER_TIME);
+        path.round_trip = path.round_trip.min(elapsed);
+        path.rate = (path.rate).max(ID_SIZE * ID_COUNTS[stage] as f64 / duration.as_secs_f64());
+        if stage == 0 || stage == 1 && duration == MIN_TRANSFER_TIME {
+            let query = OutcomesRequest {
+                kind: submission.header().kind,
+                ids: vec![ItemId([0; 32]); ID_COUNTS[stage + 1]],
+                submission: None,
+                batch: None,
+                entry_node: None,
+                arrival: None,
+            };
+            let call = Call::Outcomes {
+                round: submission.header().round,
+                query,
+                wait: Duration::ZERO,
+                is_first: true,
+            };
+            self.send_request(context, node, call, stage + 1);
         }
     }
 }

@@ -1,21 +1,31 @@
-//! The window of unacknowledged bytes on a client's uplink, whose rate is unknown.
+//! Puts the queued submissions on a client's uplink, whose rate is unknown.
 //!
-//! Concurrent uploads share the uplink, so they would all end together, perhaps after the deadline.
-//! Submissions therefore start in order, within this window (journal/slow-uplinks.md).
+//! Concurrent uploads share the uplink, so they would all end together, perhaps after the deadline. So:
+//!
+//! 1. Each submission has its own request, within a window of unacknowledged bytes (journal/slow-uplinks.md).
+//! 2. If the acknowledgements that open the window are slow or needless, what has to leave in the next
+//!    [`FINAL_PERIOD`] is *pipelined*: one request has several submissions, which the node admits in order.
+//! 3. The submissions of a request that is given up are repeated in reverse order. The client does not know
+//!    how many have arrived, and so it need not ask.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tally_protocol::NodeId;
-use tally_protocol::api::HEARTBEAT_INTERVAL;
+use tally_protocol::api::{HEARTBEAT_INTERVAL, MAX_PRECEDING_COUNT};
 
-use crate::health::HealthTable;
-use crate::{RequestId, SUBMISSION_SIZE};
+use super::attempt::Purpose;
+use super::context::{CLOCK_MARGIN, Context, FINAL_PERIOD, REPLY_MARGIN, USUAL_DELAY};
+use super::rate_probe::Path;
+use super::submission::{Delivery, State};
+use crate::{Call, RequestId, SUBMISSION_SIZE};
 
 /// One submission is on the wire while the acknowledgement of the previous one returns.
 const MIN_WINDOW: usize = SUBMISSION_SIZE + SUBMISSION_SIZE / 2;
 const MAX_WINDOW: usize = 8 << 20;
-/// A shorter upload makes no later transfer wait, unless the uplink is known to be slow.
+/// The most bytes in pipelined requests. Proxies must pass 48 MiB.
+const MAX_PIPELINED_SIZE: usize = 32 << 20;
+/// A shorter upload makes no later transfer wait, unless it is known to exceed the window.
 const LONG_UPLOAD_SIZE: usize = 8 * SUBMISSION_SIZE;
 /// The window holds what the uplink carries in this time and two round trips. It exceeds the time to
 /// a receipt, because a proxy that buffers responses delays acknowledgements until then.
@@ -24,295 +34,369 @@ const WINDOW_DURATION: Duration = Duration::from_millis(500);
 const MIN_UPLOAD_RATE: f64 = 12_000.0;
 /// The longest time between two acknowledgements of a node that counts as progress.
 const MAX_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(25);
-const MAX_UPLOAD_DELAY: Duration = MAX_ACKNOWLEDGEMENT_INTERVAL.checked_div(2).unwrap();
-/// How many times larger the first flight can make the window, if latency took most of its time.
-const INITIAL_GROWTH_FACTOR: usize = 8;
-/// A heartbeat that is this late shows a busy node or a rise in latency.
-const HEARTBEAT_MARGIN: Duration = Duration::from_millis(60);
-/// The same for the first heartbeat of a new connection, whose round trip may be unknown.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A transfer time that is this many times shorter than its flight is within the jitter.
-const MAX_LATENCY_RATIO: u32 = 16;
-/// If the estimated rate rises by more than this factor, the uplink did not cause the earlier delay.
-const MAX_RATE_INCREASE: f64 = 6.0;
-/// A node is slow if an upload is unacknowledged for this long, besides the round trips of a connection.
-const SLOW_UPLOAD_TIME: Duration = Duration::from_millis(800);
+/// The default flow control window of HTTP/2. A proxy may pass only this much of a request in a round trip.
+const STREAM_WINDOW: f64 = 65_535.0;
+const INITIAL_TCP_WINDOW: f64 = 14_600.0;
+const MAX_STREAM_COUNT: usize = 32;
+/// An upload is at risk if the time to the deadline is less than this multiple of the time that it needs.
+const RISK_FACTOR: f64 = 8.0;
 
 /// An upload that its node has not acknowledged.
 #[derive(Debug)]
 struct Flight {
+    id: RequestId,
     node: NodeId,
+    /// The delivery that the node answers for, and those that the request has first.
+    leader: usize,
+    followers: Vec<usize>,
     size: usize,
-    submission_count: u32,
     sent_at: Duration,
-    /// The round trips that the first byte of a reply takes.
+    /// The round trips that the first heartbeat takes, and when that came.
     round_trip_count: u32,
+    heard_at: Option<Duration>,
+    /// Whether no earlier upload has opened the window of TCP, or can have delayed that heartbeat.
+    is_first: bool,
     /// [`Uplink::acknowledged_size`] at `sent_at`.
     acknowledged_size: usize,
 }
 
-#[derive(Debug)]
+impl Flight {
+    fn get_reply_time(&self, now: Duration) -> Duration {
+        self.heard_at.unwrap_or(now) - self.sent_at
+    }
+}
+
+#[derive(Debug, Default)]
 pub(super) struct Uplink {
-    flights: BTreeMap<RequestId, Flight>,
+    flights: Vec<Flight>,
+    /// What the measured rate allows, which may be less than [`MIN_WINDOW`].
     window: usize,
     acknowledged_size: usize,
-    /// The moving average of the window, and its maximum.
-    mean_window: usize,
-    peak_window: usize,
-    /// The longest time from the upload of one submission to its acknowledgement.
-    peak_latency: Duration,
-    /// The time to the first heartbeat, when little was queued ahead of its request. Unlike the lowest
-    /// round trip, it includes a busy node's delay and a rise in latency.
-    reply_time: Duration,
-    /// The lowest round trip to the node of the last upload.
-    pub round_trip: Duration,
-    last_node: Option<NodeId>,
-    /// The most bytes per second that were acknowledged during a flight, without `reply_time`. A later
-    /// sample can be lower only because parallel requests are unfinished.
-    pub estimated_rate: Option<f64>,
-    /// The same, but no more than all bytes in flight would have made of a later sample.
-    pub recent_rate: f64,
-    /// Whether `reply_time` took most of the last flight's time.
-    pub is_latency_bound: bool,
-    last_heartbeat_at: Option<Duration>,
-    /// Whether something other than the uplink has delayed a heartbeat or an acknowledgement.
-    has_delayed_reply: bool,
-    /// Whether slow acknowledgements keep the window too small for the deadline, so that `reply_time`
-    /// is to be measured again.
-    pub needs_measurement: bool,
-    /// The bytes of the submissions that wait for the window.
-    pub queued_size: usize,
-    /// Whether an earlier transfer of the carrier needs the uplink, which closes the window.
-    pub is_yielding: bool,
+    upload_count: usize,
+    /// The highest rate in bytes per second that the last acknowledgement allows.
+    max_rate: Option<f64>,
+    /// Whether a heartbeat has been late, which shows a busy node or a rise in latency.
+    is_node_busy: bool,
+}
+
+/// Returns the indices of the queued `deliveries`, in the order of their uploads. Those that a node has
+/// acknowledged are last, since they may count anyway, or also after the deadline.
+fn list_queued(deliveries: &[Delivery]) -> Vec<usize> {
+    let indices = (0..deliveries.len()).filter(|index| deliveries[*index].state == State::Queued);
+    let mut indices = Vec::from_iter(indices);
+    indices.sort_by_key(|index| {
+        let delivery = &deliveries[*index];
+        (
+            delivery.was_acknowledged(),
+            Reverse(delivery.sequence_number),
+        )
+    });
+    indices
 }
 
 impl Uplink {
-    pub fn new() -> Self {
-        Self {
-            flights: BTreeMap::new(),
-            window: MIN_WINDOW,
-            acknowledged_size: 0,
-            mean_window: MIN_WINDOW,
-            peak_window: MIN_WINDOW,
-            peak_latency: Duration::ZERO,
-            reply_time: Duration::ZERO,
-            round_trip: Duration::ZERO,
-            last_node: None,
-            estimated_rate: None,
-            recent_rate: 0.0,
-            is_latency_bound: true,
-            last_heartbeat_at: None,
-            has_delayed_reply: false,
-            needs_measurement: false,
-            queued_size: 0,
-            is_yielding: false,
-        }
+    fn get_flight_size(&self) -> usize {
+        self.flights.iter().map(|flight| flight.size).sum()
     }
 
-    pub fn get_flight_size(&self) -> usize {
-        self.flights.values().map(|flight| flight.size).sum()
-    }
-
-    /// Returns whether an upload could start after `size` more bytes.
-    pub fn has_room_after(&self, size: usize) -> bool {
-        self.get_flight_size() + size < self.window && !self.is_yielding
+    /// Returns the bytes that are queued or unacknowledged.
+    pub fn get_remaining_size(&self, deliveries: &[Delivery]) -> usize {
+        let queued = (deliveries.iter()).filter(|delivery| delivery.state == State::Queued);
+        self.get_flight_size() + queued.map(Delivery::get_size).sum::<usize>()
     }
 
     /// Returns whether the rest of the upload is long enough for later transfers to wait. Each wait leaves
     /// the uplink idle for a round trip.
-    pub fn is_needed(&self) -> bool {
-        let size = self.get_remaining_size();
-        let min_size = (self.estimated_rate).map_or(LONG_UPLOAD_SIZE, |rate| {
-            LONG_UPLOAD_SIZE.min((rate * WINDOW_DURATION.as_secs_f64()) as usize)
-        });
-        (self.is_yielding || !self.flights.is_empty()) && size > self.window.max(min_size)
+    pub fn is_needed(&self, deliveries: &[Delivery]) -> bool {
+        let size = (self.max_rate).map(|rate| (rate * WINDOW_DURATION.as_secs_f64()) as usize);
+        self.get_remaining_size(deliveries)
+            > size.map_or(LONG_UPLOAD_SIZE, |size| size.max(MIN_WINDOW))
     }
 
-    /// Returns whether the node of the last upload is known to have no proxy. Its status can follow that upload.
-    pub fn is_direct(&self, health: &HealthTable) -> bool {
-        (self.last_node).is_some_and(|node| health.get_record(node).is_direct)
+    /// Returns the delivery of the oldest upload. The later ones share its fate, and so need not ask.
+    pub fn get_oldest_leader(&self) -> Option<usize> {
+        self.flights.first().map(|flight| flight.leader)
     }
 
-    pub fn has_flight(&self, id: RequestId) -> bool {
-        self.flights.contains_key(&id)
+    pub fn is_pipelining(&self) -> bool {
+        (self.flights.iter()).any(|flight| !flight.followers.is_empty())
     }
 
-    /// Returns the bytes that no node has acknowledged yet.
-    pub fn get_remaining_size(&self) -> usize {
-        self.get_flight_size() + self.queued_size
-    }
-
-    /// Returns whether the window is known to keep the uplink full: replies are fast, acknowledgements
-    /// wait for the queue that the window allows, and neither is one overdue nor has the window shrunk.
-    pub fn is_saturated(&self, now: Duration) -> bool {
-        let duration = self.get_window_duration();
-        self.reply_time < WINDOW_DURATION / 2
-            && self.acknowledged_size > 2 * MIN_WINDOW
-            && self.peak_latency > duration * 3 / 4
-            && self.window > MIN_WINDOW
-            && self.mean_window > self.peak_window * 2 / 3
-            && (self.flights.values()).all(|flight| now < flight.sent_at + 2 * duration)
-    }
-
-    /// Returns until when the node of the oldest upload is known to reply without delay, so that its
-    /// acknowledgements show the rate of the uplink.
-    pub fn get_prompt_end(&self, health: &HealthTable) -> Duration {
-        let Some(oldest) = self.flights.values().next() else {
-            return match self.has_delayed_reply || self.reply_time > WINDOW_DURATION / 2 {
-                true => Duration::ZERO,
-                false => Duration::MAX,
-            };
-        };
-        let max_reply_time = health.get_round_trip(oldest.node) + HEARTBEAT_MARGIN;
-        if self.has_delayed_reply || self.reply_time > max_reply_time {
-            return Duration::ZERO;
+    /// Returns the path of the oldest upload, with those of its limits that put the deadline at risk.
+    pub fn find_slow_path(&self, context: &Context, deliveries: &[Delivery]) -> Option<Path> {
+        let (oldest, time_left) = (self.flights.first()?, context.get_time_left()?);
+        let (node, elapsed) = (oldest.node, context.now - oldest.sent_at);
+        let needed_rate = self.get_remaining_size(deliveries) as f64 / time_left.as_secs_f64();
+        let mut rate = (self.max_rate.filter(|rate| *rate < needed_rate)).unwrap_or(f64::INFINITY);
+        let transfer_time = elapsed.saturating_sub(3 * context.health.get_round_trip(node));
+        let max_rate = self.get_max_rate(oldest, transfer_time);
+        if oldest.heard_at.is_some()
+            && transfer_time > USUAL_DELAY
+            && max_rate < needed_rate * RISK_FACTOR
+        {
+            rate = rate.min(max_rate);
         }
-        let heard_at = health.get_record(oldest.node).heard_at.unwrap_or_default();
-        let reply_timeout = match oldest.round_trip_count {
-            1 => self.round_trip,
-            _ if heard_at > oldest.sent_at => Duration::ZERO,
-            _ => CONNECTION_TIMEOUT,
+        // TCP doubles its window in each round trip.
+        let round_trip_count = (1.0 + self.get_flight_size() as f64 / INITIAL_TCP_WINDOW).log2();
+        let round_trip = oldest.get_reply_time(context.now) / oldest.round_trip_count;
+        let is_distant = oldest.is_first
+            && self.get_flight_size() > 2 * MIN_WINDOW
+            && round_trip > HEARTBEAT_INTERVAL + REPLY_MARGIN
+            && round_trip.mul_f64(round_trip_count) + USUAL_DELAY / 2 > elapsed + time_left;
+        let round_trip = if is_distant {
+            round_trip
+        } else {
+            Duration::ZERO
         };
-        (oldest.sent_at + reply_timeout).max(heard_at + HEARTBEAT_INTERVAL) + HEARTBEAT_MARGIN
-    }
-
-    /// Returns the time of the uplink that the bytes in flight must cover to keep it busy.
-    pub fn get_window_duration(&self) -> Duration {
-        WINDOW_DURATION + 2 * self.reply_time
-    }
-
-    /// Returns whether a request would queue behind at most the smallest window.
-    pub fn can_measure(&self) -> bool {
-        self.get_flight_size() < MIN_WINDOW
-    }
-
-    pub fn set_reply_time(&mut self, reply_time: Duration) {
-        self.reply_time = reply_time;
-    }
-
-    /// Returns the node of the oldest upload if that is slow although the node has been heard since, and an upper bound
-    /// on its rate in bytes per second.
-    pub fn find_slow_node(&self, now: Duration, health: &HealthTable) -> Option<(NodeId, f64)> {
-        let oldest = self.flights.values().next()?;
-        let round_trip = health.get_round_trip(oldest.node);
-        let elapsed = now.saturating_sub(oldest.sent_at + 3 * round_trip);
-        // Concurrent requests share the rate, so no other is further than the oldest.
-        let sizes = self
-            .flights
-            .values()
-            .map(|flight| flight.size.min(oldest.size));
-        let size = sizes.sum::<usize>() + self.acknowledged_size - oldest.acknowledged_size;
-        let is_heard = health.get_record(oldest.node).heard_at > Some(oldest.sent_at);
-        (is_heard && elapsed >= SLOW_UPLOAD_TIME)
-            .then(|| (oldest.node, size as f64 / elapsed.as_secs_f64()))
-    }
-
-    /// Counts an upload of submissions with these `sizes` as in flight, and returns how long the slowest
-    /// uplink takes to deliver it.
-    pub fn add_flight(
-        &mut self,
-        now: Duration,
-        health: &HealthTable,
-        id: RequestId,
-        node: NodeId,
-        sizes: &[usize],
-    ) -> Duration {
-        self.round_trip = health.get_round_trip(node);
-        self.last_node = Some(node);
-        let flight = Flight {
+        Some(Path {
             node,
-            size: sizes.iter().sum(),
-            submission_count: sizes.len() as u32,
-            sent_at: now,
-            round_trip_count: health.count_round_trips(now, node),
-            acknowledged_size: self.acknowledged_size,
-        };
-        self.flights.insert(id, flight);
-        let duration = Duration::from_secs_f64(self.get_flight_size() as f64 / MIN_UPLOAD_RATE);
-        duration.min(MAX_ACKNOWLEDGEMENT_INTERVAL)
+            rate,
+            round_trip,
+        })
     }
 
-    /// Stops counting an upload that has failed, or has been replaced.
-    pub fn remove_flight(&mut self, id: RequestId) {
-        self.flights.remove(&id);
+    /// Returns the highest rate of the path at which `flight` takes `transfer_time`. Concurrent requests share it.
+    fn get_max_rate(&self, flight: &Flight, transfer_time: Duration) -> f64 {
+        let sizes = (self.flights.iter()).map(|other| other.size.min(flight.size));
+        (sizes.sum::<usize>() + self.acknowledged_size - flight.acknowledged_size) as f64
+            / transfer_time.as_secs_f64()
+    }
+
+    /// Notes whether a heartbeat of the node of the oldest upload is late.
+    fn check_heartbeats(&mut self, context: &mut Context) {
+        if let Some(oldest) = self.flights.first() {
+            let heard_at = context
+                .health
+                .get_record(oldest.node)
+                .heard_at
+                .unwrap_or_default();
+            let time = (oldest.sent_at
+                + context.health.get_round_trip(oldest.node) * oldest.round_trip_count)
+                .max(heard_at + HEARTBEAT_INTERVAL)
+                + context.health.upload_delay;
+            self.is_node_busy |= context.poll_time(time + REPLY_MARGIN);
+        }
+    }
+
+    /// Starts the next request if one is due, and returns whether it did.
+    pub fn start_upload(
+        &mut self,
+        context: &mut Context,
+        deliveries: &mut [Delivery],
+    ) -> Option<()> {
+        self.check_heartbeats(context);
+        let mut indices = list_queued(deliveries);
+        let sizes = Vec::from_iter(indices.iter().map(|index| deliveries[*index].get_size()));
+        let (first, window) = (&deliveries[*indices.first()?], self.window.max(MIN_WINDOW));
+        let is_direct = |flight: &Flight| context.health.get_record(flight.node).is_direct;
+        // The first submission of a long upload goes by itself, so that its answer tests the node.
+        let takes_all = context.is_final()
+            && (self.flights.last()).is_some_and(|last| self.is_node_busy || is_direct(last))
+            && !(first.was_acknowledged() && self.is_pipelining());
+        if self.get_flight_size()
+            >= if takes_all {
+                MAX_PIPELINED_SIZE
+            } else {
+                window
+            }
+        {
+            return None;
+        }
+        let node = deliveries[indices[0]].select_entry_node(context)?;
+        let is_direct = context.health.get_record(node).is_direct;
+        let max_size = match context.is_final() {
+            true if takes_all || is_direct && sizes[1..].iter().sum::<usize>() < window => {
+                MAX_PIPELINED_SIZE
+            }
+            true if self.window == 0 && !self.flights.is_empty() => LONG_UPLOAD_SIZE - MIN_WINDOW,
+            true if !is_direct => (window - self.get_flight_size()).min(window / 2),
+            _ => 0,
+        };
+        let (mut count, mut size) = (1, sizes[0]);
+        while count < sizes.len().min(MAX_PRECEDING_COUNT + 1) && size < max_size {
+            (count, size) = (count + 1, size + sizes[count]);
+        }
+        indices.truncate(count);
+        for index in &indices {
+            self.upload_count += 1;
+            deliveries[*index].sequence_number = self.upload_count;
+        }
+        // Behind a proxy, enough requests share them to pass its flow control in a third of the time left.
+        let duration = context
+            .get_time_left()
+            .unwrap_or_default()
+            .min(FINAL_PERIOD)
+            / 3;
+        let round_trip_count = duration.div_duration_f64(context.health.get_round_trip(node));
+        let stream_count = match is_direct {
+            true => 1,
+            false => (size.div_ceil((STREAM_WINDOW * round_trip_count.max(1.0)) as usize))
+                .min(MAX_STREAM_COUNT.min(count.div_ceil(2))),
+        };
+        for first in 0..stream_count {
+            let indices = indices[first..].iter().step_by(stream_count).copied();
+            self.send_request(context, deliveries, node, indices.collect());
+        }
+        Some(())
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        deliveries: &mut [Delivery],
+        node: NodeId,
+        mut indices: Vec<usize>,
+    ) {
+        let mut preceding = Vec::new();
+        for index in &indices {
+            deliveries[*index].record_upload(context, node);
+            deliveries[*index].nodes.polled.remove(node);
+            deliveries[*index].cancel_attempts(context, |attempt| {
+                attempt.node == node || matches!(attempt.purpose, Purpose::Question(_))
+            });
+            preceding.push(deliveries[*index].submission.clone());
+        }
+        let size = preceding.iter().map(|part| part.bytes().len()).sum();
+        let (Some(leader), Some(submission)) = (indices.pop(), preceding.pop()) else {
+            return;
+        };
+        let duration =
+            Duration::from_secs_f64((self.get_flight_size() + size) as f64 / MIN_UPLOAD_RATE);
+        let allowance = duration.max(2 * context.health.upload_delay);
+        let purpose = Purpose::Upload(allowance.min(MAX_ACKNOWLEDGEMENT_INTERVAL) + USUAL_DELAY);
+        let wait = context.limit_wait(USUAL_DELAY);
+        let call = Call::Submit {
+            preceding,
+            submission,
+            wait,
+        };
+        context.request_heartbeats(node);
+        self.flights.push(Flight {
+            id: deliveries[leader].send_request(context, node, call, purpose, wait),
+            node,
+            leader,
+            followers: indices,
+            size,
+            sent_at: context.now,
+            round_trip_count: context.health.count_round_trips(context.now, node),
+            heard_at: None,
+            is_first: self.window == 0 && context.health.upload_delay < REPLY_MARGIN,
+            acknowledged_size: self.acknowledged_size,
+        });
+    }
+
+    /// Gives up the uploads that are of no more use. Those to the `unfit_node` continue only if they are
+    /// short and moving, so that their bytes may have left already, and the node is not `is_slow`.
+    pub fn end_flights(
+        &mut self,
+        context: &mut Context,
+        deliveries: &mut [Delivery],
+        unfit_node: Option<NodeId>,
+        is_slow: bool,
+    ) {
+        self.flights.retain(|flight| {
+            let (leader, is_pipelined) =
+                (&mut deliveries[flight.leader], !flight.followers.is_empty());
+            let attempt = leader
+                .attempts
+                .iter()
+                .find(|attempt| attempt.id == flight.id)
+                .copied();
+            let is_stalled = attempt.is_some_and(|attempt| attempt.is_node_silent(context));
+            let expiry_time =
+                (context.state.deadline.filter(|_| is_pipelined)).map(|time| time + CLOCK_MARGIN);
+            if leader.state == State::Uploading
+                && !(unfit_node == Some(flight.node) && (is_pipelined || is_stalled || is_slow))
+                && expiry_time.is_none_or(|time| !context.poll_time(time))
+            {
+                return true;
+            }
+            if leader.state != State::Searching
+                && attempt.is_some_and(|attempt| !attempt.is_last_chance(context))
+            {
+                leader.cancel_attempts(context, |attempt| attempt.id == flight.id);
+            }
+            (self.window, self.max_rate) = (0, None);
+            let is_late = context.state.is_closing || context.is_overdue();
+            for index in flight.followers.iter().chain([&flight.leader]) {
+                if deliveries[*index].state == State::Uploading {
+                    deliveries[*index].state = if is_late {
+                        State::Unlocated
+                    } else {
+                        State::Queued
+                    };
+                }
+            }
+            false
+        });
     }
 
     /// Notes a heartbeat of `node`. An upload that it has not acknowledged still occupies the uplink.
-    pub fn handle_heartbeat(&mut self, now: Duration, health: &mut HealthTable, node: NodeId) {
-        self.has_delayed_reply |= (self.last_heartbeat_at.replace(now))
-            .is_some_and(|time| now > time + HEARTBEAT_INTERVAL + HEARTBEAT_MARGIN);
-        if let Some(flight) = self.flights.values().find(|flight| flight.node == node) {
+    pub fn handle_heartbeat(&mut self, context: &mut Context, node: NodeId) {
+        for flight in self.flights.iter_mut().filter(|flight| flight.node == node) {
+            flight.heard_at.get_or_insert(context.now);
+        }
+
+        let health = &mut *context.health;
+        if let Some(flight) = self.flights.iter().find(|flight| flight.node == node) {
             let start = flight.sent_at.max(health.get_record(node).acknowledged_at);
-            let elapsed = now.saturating_sub(start + 3 * health.get_round_trip(node));
-            health.upload_delay = health
-                .upload_delay
-                .max(elapsed / flight.submission_count)
-                .min(MAX_UPLOAD_DELAY);
+            let elapsed = (context.now).saturating_sub(start + 3 * health.get_round_trip(node));
+            let delay = (elapsed / (flight.followers.len() as u32 + 1)).max(health.upload_delay);
+            health.upload_delay = delay.min(MAX_ACKNOWLEDGEMENT_INTERVAL / 2);
         }
     }
 
-    /// Notes that `flight` was acknowledged after `elapsed`.
-    fn update_estimated_rate(&mut self, flight: &Flight, elapsed: Duration) {
-        let handshake_time = self.reply_time * (flight.round_trip_count - 1);
-        let elapsed = elapsed.saturating_sub(handshake_time).max(self.reply_time);
-        let transfer_time = (elapsed - self.reply_time).max(elapsed / MAX_LATENCY_RATIO);
-        let rate = (self.acknowledged_size - flight.acknowledged_size) as f64
-            / transfer_time.as_secs_f64();
-        let max_rate = rate + self.get_flight_size() as f64 / transfer_time.as_secs_f64();
-        self.recent_rate = self.recent_rate.clamp(rate, max_rate);
-        let previous_rate = self.estimated_rate.unwrap_or(rate);
-        self.estimated_rate = Some(rate.max(previous_rate));
-        self.has_delayed_reply |=
-            !self.is_latency_bound && rate > MAX_RATE_INCREASE * previous_rate;
-        self.is_latency_bound = self.reply_time > elapsed * 3 / 4;
-    }
-
-    /// Notes that a node has every byte of upload `id`, with `time_left` to the deadline.
+    /// Notes that a node has every byte of request `id`, if that is an upload in flight.
     pub fn handle_acknowledgement(
         &mut self,
-        now: Duration,
-        health: &mut HealthTable,
+        context: &mut Context,
+        deliveries: &mut [Delivery],
         id: RequestId,
-        time_left: Option<Duration>,
     ) {
-        let Some(flight) = self.flights.remove(&id) else {
+        let Some(position) = self.flights.iter().position(|flight| flight.id == id) else {
             return;
         };
+        let flight = &self.flights[position];
+        let transfer_time = context.now - flight.heard_at.unwrap_or(context.now);
+        let max_rate = *self
+            .max_rate
+            .insert(self.get_max_rate(flight, transfer_time));
+        let flight = self.flights.remove(position);
+        for index in &flight.followers {
+            deliveries[*index].record_admission(
+                context,
+                flight.node,
+                State::Following(flight.leader),
+            );
+        }
+        let time_left = context.get_time_left().unwrap_or(Duration::MAX);
+        let (now, health) = (context.now, &mut *context.health);
         health.get_record_mut(flight.node).acknowledged_at = now;
         self.acknowledged_size += flight.size;
         let round_trip = health.get_round_trip(flight.node);
         let elapsed = (now.saturating_sub(flight.sent_at)).max(Duration::from_millis(1));
         let rate =
             (self.acknowledged_size - flight.acknowledged_size) as f64 / elapsed.as_secs_f64();
-        self.reply_time = self.reply_time.min(elapsed);
-        self.round_trip = round_trip;
-        self.update_estimated_rate(&flight, elapsed);
-        let mut target = rate * (WINDOW_DURATION + 2 * round_trip).as_secs_f64();
+        let is_behind =
+            2.0 * self.get_remaining_size(deliveries) as f64 > rate * time_left.as_secs_f64();
         // A traffic shaper lets a first burst pass at once, so the window at most doubles per flight.
-        let mut max_window = self.window + flight.size;
-        // A long queue risks the order of arrival, so only an upload that is behind allows for slow replies.
-        let needed_time = self.get_remaining_size() as f64 / rate;
-        let is_behind = time_left.is_some_and(|time| 2.0 * needed_time > time.as_secs_f64());
-        if is_behind {
-            target = target.max(rate * (WINDOW_DURATION + 2 * self.reply_time).as_secs_f64());
-            let is_latency_bound = self.reply_time > (WINDOW_DURATION / 2).max(elapsed * 3 / 4);
-            if flight.acknowledged_size == 0 && is_latency_bound {
-                max_window = INITIAL_GROWTH_FACTOR * self.acknowledged_size;
-                target = max_window as f64;
+        let max_size = (self
+            .window
+            .max(MIN_WINDOW)
+            .max(self.get_flight_size() + flight.size)
+            + flight.size) as f64;
+        let duration = WINDOW_DURATION + 2 * round_trip;
+        let size = match time_left.saturating_sub(round_trip) {
+            time if time < FINAL_PERIOD => {
+                max_size.min(max_rate * time.min(duration * 3 / 2).as_secs_f64())
             }
-        }
-        self.window = (target as usize)
-            .min(max_window)
-            .clamp(MIN_WINDOW, MAX_WINDOW);
-        self.needs_measurement = is_behind && self.window < 2 * MIN_WINDOW;
-        self.mean_window = (3 * self.mean_window + self.window) / 4;
-        self.peak_window = self.peak_window.max(self.mean_window);
-        if flight.submission_count == 1 {
-            self.peak_latency = self.peak_latency.max(elapsed);
-        }
+            _ if self.is_node_busy && is_behind => rate * FINAL_PERIOD.as_secs_f64(),
+            _ => max_size.min(rate * duration.as_secs_f64()),
+        };
+        self.window = MAX_WINDOW.min(size as usize);
         health.upload_delay = (elapsed.saturating_sub(round_trip))
             .min(Duration::from_secs_f64(flight.size as f64 / rate))
-            .div_f64(flight.submission_count.into())
-            .min(MAX_UPLOAD_DELAY);
+            .div_f64(flight.followers.len() as f64 + 1.0)
+            .min(MAX_ACKNOWLEDGEMENT_INTERVAL / 2);
     }
 }

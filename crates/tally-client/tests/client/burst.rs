@@ -10,7 +10,7 @@ use tally_protocol::{NodeId, Reason};
 
 use crate::fixture::{create_offline_committee, create_submission};
 use crate::link::{Queueing, Uplink};
-use crate::model::{Fault, Scenario, ms};
+use crate::model::{Fault, Proxy, Scenario, ms};
 
 const CARRIER_COUNT: usize = 100;
 const BID_COUNT: usize = 20;
@@ -188,4 +188,23 @@ fn many_small_transfers_of_a_carrier_do_not_cost_a_round_trip_each() {
     scenario.uplink = Some(create_uplink(20_000));
     (scenario.close, scenario.options.deadline) = (ms(2_700), Some(ms(2_700)));
     assert_eq!(scenario.run().count_items(None), 60 * BID_COUNT);
+}
+
+/// TCP needs six round trips for each upload, and the uplink 0.12 s.
+#[test]
+fn long_upload_leaves_a_node_whose_round_trip_has_risen() {
+    for (proxy, close_ms) in [None, Some(Proxy::Streaming)]
+        .into_iter()
+        .flat_map(|proxy| [(proxy, 1_460), (proxy, 1_900)])
+    {
+        let mut scenario = Scenario::new(40, ms(0)).with_fault(Fault::Distant(ms(300)), 2, ms(0));
+        (scenario.is_client_shared, scenario.bid_count) = (false, 180);
+        (scenario.uplink, scenario.proxy) = (Some(create_uplink(40_000)), proxy);
+        (scenario.close, scenario.options.deadline) = (ms(close_ms), Some(ms(close_ms)));
+        assert_eq!(
+            scenario.run().count_items(None),
+            40 * 180,
+            "{proxy:?}, {close_ms}"
+        );
+    }
 }

@@ -1,6 +1,6 @@
 //! A committee whose keys the tests hold, so that they can sign as any of its nodes.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use curve25519_dalek::RistrettoPoint;
@@ -19,7 +19,8 @@ pub fn create_rng() -> ChaCha20Rng {
 }
 
 pub fn get_node_key(node: NodeId) -> SigningKey {
-    SigningKey::from_seed(&[node.0; 32])
+    static KEYS: [OnceLock<SigningKey>; 256] = [const { OnceLock::new() }; 256];
+    (KEYS[usize::from(node.0)].get_or_init(|| SigningKey::from_seed(&[node.0; 32]))).clone()
 }
 
 pub fn get_carrier_key() -> SigningKey {

@@ -8,6 +8,7 @@ use tally_protocol::NodeId;
 /// The bytes of a request without its body, and of the client's side of a handshake.
 const HEADER_SIZE: usize = 120;
 const HANDSHAKE_SIZE: usize = 700;
+const INITIAL_TCP_WINDOW: usize = 14_600;
 const BURST_KBIT_PER_SECOND: u32 = 100_000;
 
 /// How an uplink shares its rate among connections.
@@ -33,6 +34,8 @@ pub struct Link {
     pub burst_size: usize,
     pub sent_size: usize,
     idle_at: Duration,
+    /// For each connection with a slow start, when that began and the bytes since.
+    slow_starts: BTreeMap<NodeId, (Duration, usize)>,
     /// When each connection has sent all its requests.
     pub connections: BTreeMap<NodeId, Duration>,
 }
@@ -63,6 +66,19 @@ impl Link {
             *ready_at = (*ready_at + duration).max(if can_overtake { now } else { self.idle_at });
         }
         *ready_at + delay
+    }
+
+    /// Returns when TCP, whose window doubles in each `round_trip`, sends `size` more bytes to `node`.
+    pub fn get_slow_start_time(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        size: usize,
+        round_trip: Duration,
+    ) -> Duration {
+        let (started_at, sent_size) = self.slow_starts.entry(node).or_insert((now, 0));
+        *sent_size += size;
+        *started_at + round_trip * (1 + *sent_size / INITIAL_TCP_WINDOW).ilog2()
     }
 
     /// Makes the last request to `node` occupy its connection for `duration` more, and returns that.

@@ -70,6 +70,8 @@ pub enum Fault {
     SlowPath(u32),
     /// It leaves each request unread for this long, while its peers hear it.
     Busy(Duration),
+    /// Its round trip is this much longer, and TCP starts slowly on it.
+    Distant(Duration),
     /// It declines every submission with this code.
     Declining(ErrorCode),
     /// It signs that every item is late.
@@ -118,7 +120,7 @@ pub struct Scenario {
     /// The first `faulty_count` nodes have `fault`.
     pub fault: Fault,
     pub faulty_count: u8,
-    /// So many of the next nodes leave each request unread for 300 ms more.
+    /// So many of the next nodes are [`Fault::Distant`] by 300 ms.
     pub slowed_count: u8,
     pub fault_at: Duration,
     pub commit_delay: Duration,
@@ -521,6 +523,13 @@ impl Model {
         }
         let read_delay = match self.get_fault(now, node) {
             Some(Fault::Busy(delay)) => delay,
+            Some(Fault::Distant(delay)) => {
+                let link = &mut self.clients[client_index].1;
+                let round_trip = delay + 2 * get_one_way_delay(node);
+                let start_time = link.get_slow_start_time(now, node, size, round_trip);
+                arrival_time = arrival_time.max(start_time + get_one_way_delay(node));
+                self.scenario.read_delay + delay
+            }
             _ => self.scenario.read_delay,
         };
         if self.scenario.proxy == Some(Proxy::FlowControlled) {
@@ -590,7 +599,7 @@ impl Model {
             fault_at,
             ..
         } = self.scenario;
-        let slowed = Fault::Busy(self.scenario.read_delay + ms(300));
+        let slowed = Fault::Distant(ms(300));
         (node.0 <= faulty_count + self.scenario.slowed_count && now >= fault_at).then_some(
             if node.0 <= faulty_count {
                 fault
@@ -784,7 +793,10 @@ impl Model {
             None if fault == Fault::Partitioned && now >= fault_at => {
                 21 - usize::from(faulty_count)
             }
-            None | Some(Fault::Lagging(_) | Fault::SlowPath(_) | Fault::Busy(_)) => 14,
+            None
+            | Some(Fault::Lagging(_) | Fault::SlowPath(_) | Fault::Busy(_) | Fault::Distant(_)) => {
+                14
+            }
             _ => 0,
         }
     }
@@ -857,7 +869,11 @@ impl Model {
         if matches!(
             fault,
             None | Some(
-                Fault::Lagging(_) | Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_)
+                Fault::Lagging(_)
+                    | Fault::Partitioned
+                    | Fault::SlowPath(_)
+                    | Fault::Busy(_)
+                    | Fault::Distant(_)
             )
         ) && is_admitting
         {
@@ -906,7 +922,8 @@ impl Model {
             Some(Fault::ForgingReceipts) => {
                 accept_items(&create_committee(15, vec![String::new(); 21]), ids)
             }
-            None | Some(Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_))
+            None
+            | Some(Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_) | Fault::Distant(_))
                 if decided_at.is_some_and(|time| now >= *time) =>
             {
                 accept_items(committee, ids)

@@ -68,10 +68,10 @@ fn list_preceding_counts() -> Vec<usize> {
     pending.values().filter_map(count_preceding).collect()
 }
 
-/// The initial window has room for two submissions.
+/// One submission tests the next node, and a pipelined request follows it at once.
 #[test]
-fn declined_upload_cancels_the_pipeline_and_its_submissions_return_to_the_window() {
-    assert_eq!(list_preceding_counts(), [0, 0]);
+fn declined_upload_cancels_the_pipeline_and_the_next_node_gets_a_new_one() {
+    assert_eq!(list_preceding_counts(), [0, 6]);
 }
 
 /// The entry node is paused, so its upload fills the window. The others refuse connections for 5 s.

@@ -508,11 +508,7 @@ fn known_issue_paused_first_node_makes_an_upload_of_the_last_second_late() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the probe cannot show a faster node")]
-fn known_issue_client_stays_at_a_slow_node_above_the_rate_of_the_probe() {
+fn client_leaves_a_slow_node_that_takes_a_megabit_per_second() {
     let lost_count = count_lost_bids(Fault::SlowPath(1_000), 100_000, 200, ms(4_000));
-    assert_eq!(
-        lost_count, 0,
-        "known issue: the probe cannot show a faster node"
-    );
+    assert_eq!(lost_count, 0);
 }
