@@ -17,7 +17,7 @@ use super::submission::{Delivery, State};
 use super::uplink::Uplink;
 use crate::health::Ticket;
 use crate::operation::RequestTable;
-use crate::{Command, NodeHealth, Operation, Profile, RequestId, Response};
+use crate::{Call, Command, NodeHealth, Operation, Profile, RequestId, Response};
 
 /// The submissions, oldest first, that ask other nodes because a verdict is late, or that collect
 /// refusals. A node fetches what it is asked for at once, which a bulk upload must not use to skip the queue.
@@ -270,7 +270,13 @@ impl Operation for Transfer {
             && uplink.is_needed(deliveries);
         (context.health.upload_queue).update_lease(now, ticket, needs_uplink);
         self.state.next_wakeup.take_if(|_| is_finished);
-        self.state.requests.take_commands()
+        // On the wire, short requests go ahead of the uploads.
+        let mut commands = self.state.requests.take_commands();
+        commands.sort_by_key(|command| match command {
+            Command::Send(_, request) => matches!(request.call, Call::Submit { .. }),
+            Command::Cancel(_) => true,
+        });
+        commands
     }
 
     fn handle_progress(&mut self, now: Duration, health: &NodeHealth, id: RequestId, size: usize) {
