@@ -28,14 +28,17 @@ const BATCHES_PER_DELAY: usize = 16;
 const MAX_DELAY_FACTOR: usize = 8;
 /// The time between two messages of a periodic sweep, which is at most 43 kB/s.
 const PERIODIC_STEP: Duration = Duration::from_millis(200);
-/// The same for the sweep of a peer that has reconnected, and so may lack every acknowledgement.
+/// After the expiry, that time is one [`PERIODIC_STEP`] for this many batches, up to `MAX_DELAY_FACTOR`. Such
+/// sweeps never pause, and those of 20 peers would take a fifth of a core from the drain.
+const BATCHES_PER_STEP: usize = 1_024;
+/// The time for the sweep of a peer that has reconnected, and so may lack every acknowledgement.
 const RECONNECTION_STEP: Duration = Duration::from_millis(15);
 
 struct Sweep {
     peers: NodeSet,
     /// The sequence numbers that are left. Batches that are added later wait for the next sweep.
     remaining: std::ops::Range<u64>,
-    step: Duration,
+    is_periodic: bool,
     next_step: Duration,
 }
 
@@ -146,6 +149,7 @@ impl Acknowledger {
     ) -> Vec<(NodeSet, Vec<BatchId>)> {
         self.start_sweeps(context, live, reconnected);
         let mut repeats = Vec::new();
+        let periodic_step = PERIODIC_STEP * self.get_delay_factor(BATCHES_PER_STEP);
         self.sweeps.retain_mut(|sweep| {
             let mut entries = self.backlog.range(sweep.remaining.clone()).peekable();
             if sweep.peers.is_empty() || entries.peek().is_none() {
@@ -158,11 +162,23 @@ impl Acknowledger {
                     return false;
                 };
                 sweep.remaining.start = *next;
-                sweep.next_step = context.schedule(Timer::AcknowledgementSweep, sweep.step);
+                let step = if sweep.is_periodic {
+                    periodic_step
+                } else {
+                    RECONNECTION_STEP
+                };
+                sweep.next_step = context.schedule(Timer::AcknowledgementSweep, step);
             }
             true
         });
         repeats
+    }
+
+    fn get_delay_factor(&self, batches_per_unit: usize) -> u32 {
+        match self.is_expired {
+            true => (self.backlog.len() / batches_per_unit).clamp(1, MAX_DELAY_FACTOR) as u32,
+            false => 1,
+        }
     }
 
     fn start_sweeps(&mut self, context: &mut Context, live: NodeSet, reconnected: NodeSet) {
@@ -177,7 +193,7 @@ impl Acknowledger {
             self.sweeps.push(Sweep {
                 peers: reconnected,
                 remaining: acknowledged.clone(),
-                step: RECONNECTION_STEP,
+                is_periodic: false,
                 next_step: now,
             });
         }
@@ -186,20 +202,49 @@ impl Acknowledger {
         {
             return;
         }
-        let factor = match self.is_expired {
-            true => (self.backlog.len() / BATCHES_PER_DELAY).clamp(1, MAX_DELAY_FACTOR),
-            false => 1,
-        };
+        let factor = self.get_delay_factor(BATCHES_PER_DELAY);
         self.next_periodic_sweep =
-            context.schedule(Timer::AcknowledgementSweep, REPEAT_DELAY * factor as u32);
+            context.schedule(Timer::AcknowledgementSweep, REPEAT_DELAY * factor);
         let mut entries = self.backlog.range(acknowledged);
         if let Some((newest, _)) = entries.rfind(|(_, (_, time))| *time + REPEAT_DELAY <= now) {
             self.sweeps.push(Sweep {
                 peers: idle,
                 remaining: 0..newest + 1,
-                step: PERIODIC_STEP,
+                is_periodic: true,
                 next_step: now,
             });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::NodeId;
+
+    use super::*;
+    use crate::harness::{Harness, create_digest};
+
+    #[test]
+    fn periodic_sweep_of_a_long_backlog_slows_down_after_the_expiry() {
+        for (batch_count, is_expired, expected_count) in
+            [(16_384, false, 20), (16_384, true, 3), (2_047, true, 8)]
+        {
+            let mut node = Harness::new(Default::default(), Default::default());
+            let context = &mut node.replica.context;
+            let mut acknowledger = Acknowledger {
+                is_expired,
+                ..Acknowledger::default()
+            };
+            for digest in (0..batch_count).map(create_digest) {
+                acknowledger.add_synced(BatchId { kind: None, digest }, Duration::ZERO);
+            }
+            context.now.monotonic += REPEAT_DELAY;
+            acknowledger.take_new(context, false);
+            let count_repeats = |_| {
+                context.now.monotonic += PERIODIC_STEP;
+                (acknowledger.take_repeats(context, NodeId(8).into(), NodeSet::default())).len()
+            };
+            assert_eq!((0..20).map(count_repeats).sum::<usize>(), expected_count);
         }
     }
 }
