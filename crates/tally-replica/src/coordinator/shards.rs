@@ -133,7 +133,7 @@ impl ShardTracker {
             (self.exchange).add_report(&self.round, SummaryId { shard, kind }, summary);
         }
         let draft = &report.summaries[ItemKind::Bid as usize].summary;
-        self.summaries.set_draft(shard, draft.0.clone());
+        (self.summaries).set_draft(shard, self.exchange.get_head(shard).or(draft.0.clone()));
         self.reports.insert(shard, (report, context.now.monotonic));
         let is_current =
             |shard| self.is_running(context, shard) && self.reports[&shard].0.is_current;
@@ -165,6 +165,10 @@ impl ShardTracker {
                 match self.exchange.get_summary(id) {
                     Some(summary) => self.summaries.set_certified(shard, summary.clone()),
                     None => {
+                        // The shares need only the head, so they are created during the download.
+                        if let Some(head) = self.exchange.get_head(shard) {
+                            self.summaries.set_draft(shard, Some(head));
+                        }
                         (self.exchange).request_summary(context, log.peers.live(), id, is_running)
                     }
                 }

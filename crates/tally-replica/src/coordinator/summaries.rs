@@ -8,10 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::{Certificate, Digest, NodeId, NodeSet, VerifiedRound};
+use tally_protocol::{Certificate, Digest, ItemKind, NodeId, NodeSet, ShardIndex, VerifiedRound};
 
 use crate::context::Context;
 use crate::report::SummaryReport;
+use crate::summary::HEAD_PART_COUNT;
 use crate::timer::Timer;
 use crate::{Message, Summary, SummaryId, SummaryStatement};
 
@@ -117,6 +118,21 @@ impl SummaryExchange {
     /// Returns the summary `id` once a quorum of its shard's replicas has signed it.
     pub fn get_summary(&self, id: SummaryId) -> Option<&Arc<Summary>> {
         self.entries.get(&id)?.summary.as_ref()
+    }
+
+    /// Returns the head of the summary of the bids of `shard`, while only later parts are being downloaded.
+    pub fn get_head(&self, shard: ShardIndex) -> Option<Arc<Summary>> {
+        let kind = ItemKind::Bid;
+        let parts = self
+            .entries
+            .get(&SummaryId { shard, kind })?
+            .parts
+            .as_ref()?;
+        let head = parts.get(..HEAD_PART_COUNT)?.iter();
+        let head: Option<_> = head
+            .map(|part| Some((part.bytes.clone()?, part.digest)))
+            .collect();
+        head.map(|(parts, digests)| Arc::new(Summary::from_parts(kind, parts, digests)))
     }
 
     /// Takes what the firm's own replica has of the summary `id`.

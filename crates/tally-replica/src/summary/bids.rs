@@ -17,9 +17,10 @@ use super::{AcceptedSet, Summary};
 use crate::BatchSource;
 use crate::execution::{AcceptedBids, HashedPrefix, TotalError};
 
-const HEAD_PART_COUNT: usize = 2;
-/// A part has at most 1.1 MB, and a summary at most 393 parts.
-const LANES_PER_PART: usize = 128;
+pub(crate) const HEAD_PART_COUNT: usize = 2;
+/// The most that fit in [`Summary::MAX_PART_SIZE`]. A download from another firm takes a round trip for
+/// every few parts.
+const LANES_PER_PART: usize = 512;
 
 /// Returns the size of a summary's parts, apart from about 4 kB.
 pub(crate) fn get_max_bid_summary_size(round: &VerifiedRound) -> usize {

@@ -25,7 +25,7 @@ use rayon::prelude::*;
 use tally_protocol::encoding::hash;
 use tally_protocol::{Digest, ItemKind, RoundId, Statement};
 
-pub(crate) use self::bids::get_max_bid_summary_size;
+pub(crate) use self::bids::{HEAD_PART_COUNT, get_max_bid_summary_size};
 pub(crate) use self::claims::{ClaimPart, get_max_claim_summary_size, merge_declarations};
 pub(crate) use self::merged::ShardSummaries;
 pub(crate) use self::source::{AcceptedSet, ReadClaims, ShardSource};

@@ -20,7 +20,7 @@ use crate::{ArchivePlan, BatchId, Limits, PlanError, ShardPlan, StoredState};
 
 const SHARD_COUNT: NonZeroU8 = NonZeroU8::new(2).unwrap();
 const SHARDS: [ShardIndex; 2] = [ShardIndex(0), ShardIndex(1)];
-/// More than one part of totals, and than two tasks of the grouping.
+/// More than two tasks of the grouping.
 const LANE_COUNT: u32 = 130;
 
 fn certify<T: Statement + Clone>(
@@ -41,6 +41,10 @@ fn certify<T: Statement + Clone>(
 
 /// Returns a round whose `min_bids` is 2, and in which every node signs for the shards with its identity.
 fn create_round() -> VerifiedRound {
+    create_round_with_lanes(LANE_COUNT)
+}
+
+fn create_round_with_lanes(lane_count: u32) -> VerifiedRound {
     let node = Harness::new(Limits::default(), StoredState::default());
     let mut round = node.create_round().certified().clone();
     let lane = Lane {
@@ -50,7 +54,7 @@ fn create_round() -> VerifiedRound {
     round.manifest = Arc::new(Manifest {
         shard_count: SHARD_COUNT,
         min_bids: 2,
-        lanes: vec![lane; LANE_COUNT as usize],
+        lanes: vec![lane; lane_count as usize],
         ..(*round.manifest).clone()
     });
     let mut keys = round.keys.statement;
@@ -68,8 +72,9 @@ fn create_bid(round: &VerifiedRound, shard: ShardIndex, lane: u32) -> Vec<u8> {
 /// Returns the summary of a `shard` that has one bid on each of `lanes`.
 fn create_summary(round: &VerifiedRound, shard: ShardIndex, lanes: &[u32]) -> Arc<Summary> {
     let size = round.layout().ciphertext_size();
-    let mut builder = ClosedSetBuilder::new(LANE_COUNT as usize);
-    let mut totals = vec![vec![0; size]; LANE_COUNT as usize];
+    let lane_count = round.manifest().lanes.len();
+    let mut builder = ClosedSetBuilder::new(lane_count);
+    let mut totals = vec![vec![0; size]; lane_count];
     builder.select_shard(shard);
     for &lane in lanes {
         builder.add_bid(LaneIndex(lane), &ItemId([shard.0; 32]));
@@ -79,7 +84,7 @@ fn create_summary(round: &VerifiedRound, shard: ShardIndex, lanes: &[u32]) -> Ar
     let mut parts = vec![encode(&builder.build_shard_set(round, shard)).into()];
     let (bases, elements): (Vec<_>, Vec<_>) = totals.iter().map(|total| total.split_at(32)).unzip();
     parts.push(bases.concat().into());
-    parts.extend(elements.chunks(128).map(|lanes| lanes.concat().into()));
+    parts.extend(elements.chunks(512).map(|lanes| lanes.concat().into()));
     Summary::new(ItemKind::Bid, parts).into()
 }
 
@@ -92,15 +97,16 @@ fn merge_summaries(summaries: [Arc<Summary>; 2]) -> Arc<dyn AcceptedSet> {
 
 #[test]
 fn min_bids_and_withdrawals_apply_to_the_sum_of_the_shards() {
-    let round = create_round();
+    // Lane 513 is in the second part of elements.
+    let round = create_round_with_lanes(514);
     let merged = merge_summaries([
-        create_summary(&round, SHARDS[0], &[0, 1, 5, 129]),
-        create_summary(&round, SHARDS[1], &[1, 2, 5, 129]),
+        create_summary(&round, SHARDS[0], &[0, 1, 5, 513]),
+        create_summary(&round, SHARDS[1], &[1, 2, 5, 513]),
     ]);
     let set = merged.build_set(&round).unwrap();
     let set = set.with_withdrawn_lanes(&round, BTreeSet::from([LaneIndex(5)]));
-    assert_eq!(set.chunks, [[LaneIndex(1), LaneIndex(129)]]);
-    for (lane, shards) in [(129, &SHARDS[..]), (2, &SHARDS[1..]), (3, &[])] {
+    assert_eq!(set.chunks, [[LaneIndex(1), LaneIndex(513)]]);
+    for (lane, shards) in [(513, &SHARDS[..]), (2, &SHARDS[1..]), (3, &[])] {
         let mut expected = LaneTotal::new(round.layout());
         for shard in shards {
             (expected.add_encoded(&create_bid(&round, *shard, lane))).unwrap();

@@ -267,6 +267,37 @@ fn summary_is_fetched_despite_a_silent_holder_and_a_wrong_part() {
 }
 
 #[test]
+fn downloaded_head_gives_a_draft_that_outlasts_a_lagging_replicas_reports() {
+    let mut fixture = Fixture::new();
+    fixture.ledger.stage = Stage::BidsClosed;
+    let [own, summary] = [0, 1].map(create_summary);
+    fixture.report_summary(0, &own, Some((0, &own)));
+    fixture.poll(2..=4);
+    for peer in 2..=4 {
+        let message = Message::SummaryIndex {
+            id: FETCHED,
+            certificate: fixture.certify_summary(1, &summary),
+            part_digests: summary.part_digests().to_vec(),
+        };
+        fixture.receive(peer, message);
+    }
+    let mut states = Vec::new();
+    for (peer, request) in fixture.poll(2..=4) {
+        let Message::GetSummaryPart { id, index } = request else {
+            panic!("unexpected {request:?}");
+        };
+        let bytes = summary.parts()[index as usize].clone();
+        fixture.receive(peer, Message::SummaryPart { id, index, bytes });
+        fixture.poll(2..=4);
+        fixture.receive_report(1, ShardReport::default());
+        let summaries = &fixture.tracker.summaries;
+        let version = (summaries.get_accepted_set()).map(|_| summaries.get_bid_version());
+        states.push((version, fixture.is_complete()));
+    }
+    assert_eq!(states, [(None, false), (Some(2), false), (Some(2), true)]);
+}
+
+#[test]
 fn request_is_answered_once_the_summary_is_certified_and_a_part_once_per_timeout() {
     let (mut fixture, summary) = (Fixture::new(), create_summary(1));
     let (id, index) = (FETCHED, 2);
