@@ -7,7 +7,10 @@ use tally_replica::Message;
 use super::{Behaviour, Context};
 
 #[derive(Default)]
-pub(super) struct FalseSummaryParts;
+pub(super) struct FalseSummaryParts {
+    /// A node sends a wrong part before it withholds one, so every node that is asked can be accused.
+    has_lied: bool,
+}
 
 impl Behaviour for FalseSummaryParts {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, mut message: Message) {
@@ -28,8 +31,11 @@ impl Behaviour for FalseSummaryParts {
                 }
                 context.forward_message(recipients, message);
             }
-            Message::SummaryPart { .. } if context.random.random() => context.count_action(),
+            Message::SummaryPart { .. } if self.has_lied && context.random.random() => {
+                context.count_action()
+            }
             Message::SummaryPart { bytes, .. } => {
+                self.has_lied = true;
                 *bytes = bytes.iter().map(|byte| byte ^ 1).collect();
                 context.send_forgery(recipients, message);
             }
