@@ -42,7 +42,7 @@ pub struct Replica {
     pub(crate) coordinator: Coordinator,
     pub(crate) shard: Shard,
     /// Present once the round is certified, if it has several shards.
-    shards: Option<ShardTracker>,
+    pub(crate) shards: Option<ShardTracker>,
     /// What `shards` starts from.
     pending: PendingShards,
     report: ControlReport,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tally_crypto::Backend;
 use tally_history::LogId;
 use tally_protocol::{Certificate, Checkpoint, NodeId, VerifiedRound};
@@ -33,7 +32,31 @@ struct Channel<R> {
     is_unread: bool,
 }
 
-impl<R: Clone> Channel<R> {
+impl<R: Clone + PartialEq> Channel<R> {
+    /// Returns what arrives of `report`, unless it is the same as the last one. If the link `is_remote`,
+    /// `transcode` encodes and decodes it, given both parts of [`Self::sent`].
+    fn send<E>(
+        &mut self,
+        report: R,
+        is_remote: bool,
+        transcode: impl FnOnce(&R, Option<&R>, Option<&R>) -> Result<R, E>,
+    ) -> Result<Option<R>, E> {
+        let (sent, decoded) = self
+            .sent
+            .as_ref()
+            .map(|(sent, decoded)| (sent, decoded))
+            .unzip();
+        if sent == Some(&report) {
+            return Ok(None);
+        }
+        let received = match is_remote {
+            true => transcode(&report, sent, decoded)?,
+            false => report.clone(),
+        };
+        self.sent = Some((report, received.clone()));
+        Ok(Some(received))
+    }
+
     fn take_unread(&mut self) -> Option<R> {
         (self.received.clone()).filter(|_| std::mem::take(&mut self.is_unread))
     }
@@ -163,51 +186,44 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Returns what arrives of `report`, unless it is the same as the last one.
     fn transfer_control_report(
         &mut self,
         id: HostId,
         report: ControlReport,
     ) -> Result<Option<SeamReport>, Violation> {
-        let (previous, decoded) = (self.seams[&id].control.sent.as_ref())
-            .map(|(sent, decoded)| (sent, decoded))
-            .unzip();
-        if previous == Some(&report) {
-            return Ok(None);
-        }
-        let received = match self.is_remote(id) {
-            false => report.clone(),
-            true => {
-                let bytes = Bytes::from(report.encode(previous).concat());
-                ControlReport::decode(bytes, decoded, &self.committee, Backend::detect())
-                    .map_err(|error| describe_error(id, error))?
-            }
-        };
-        self.get_seam(id).control.sent = Some((report, received.clone()));
-        Ok(Some(SeamReport::Control(received)))
+        let (is_remote, committee) = (self.is_remote(id), self.committee.clone());
+        let received =
+            self.get_seam(id)
+                .control
+                .send(report, is_remote, |report, sent, decoded| {
+                    ControlReport::decode(
+                        report.encode(sent).concat().into(),
+                        decoded,
+                        &committee,
+                        Backend::detect(),
+                    )
+                });
+        Ok(received
+            .map_err(|error| describe_error(id, error))?
+            .map(SeamReport::Control))
     }
 
-    /// Like [`Self::transfer_control_report`].
     fn transfer_shard_report(
         &mut self,
         id: HostId,
         report: ShardReport,
     ) -> Result<Option<SeamReport>, Violation> {
-        let (previous, decoded) = (self.seams[&id].shard.sent.as_ref())
-            .map(|(sent, decoded)| (sent, decoded))
-            .unzip();
-        if previous == Some(&report) {
-            return Ok(None);
+        let is_remote = self.is_remote(id);
+        let received = self
+            .get_seam(id)
+            .shard
+            .send(report, is_remote, |report, sent, decoded| {
+                ShardReport::decode(report.encode(sent).concat().into(), decoded)
+            });
+        match received.map_err(|error| describe_error(id, error))? {
+            Some(report) => Ok(self.forge_report(id, report)?.map(SeamReport::Shard)),
+            None => Ok(None),
         }
-        let received = match self.is_remote(id) {
-            false => report.clone(),
-            true => {
-                let bytes = Bytes::from(report.encode(previous).concat());
-                ShardReport::decode(bytes, decoded).map_err(|error| describe_error(id, error))?
-            }
-        };
-        self.get_seam(id).shard.sent = Some((report, received.clone()));
-        Ok(self.forge_report(id, received)?.map(SeamReport::Shard))
     }
 
     pub(crate) fn receive_report(&mut self, id: HostId, generation: u64, report: SeamReport) {

@@ -102,16 +102,10 @@ pub struct Arguments {
     /// The number of logs among which the carriers are divided, so that a firm can use more cores or
     /// machines for one round [default: 1 for up to 100,000 active carriers and in a dry run, and
     /// otherwise one for each machine of a firm].
-    #[arg(long, value_name = "COUNT", value_parser = parse_shard_count)]
+    #[arg(long, value_name = "COUNT", value_parser = super::roster::parse_shard_count)]
     shards: Option<NonZeroU8>,
     #[command(flatten)]
     proposal: ProposalArguments,
-}
-
-pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
-    (text.parse().ok())
-        .filter(|count: &NonZeroU8| count.get() <= Manifest::MAX_SHARDS)
-        .ok_or_else(|| format!("expected 1 to {}", Manifest::MAX_SHARDS))
 }
 
 fn parse_award_rule(text: &str) -> Result<AwardRule, &'static str> {

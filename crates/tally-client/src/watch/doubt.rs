@@ -8,12 +8,14 @@ use std::time::Duration;
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, NodeId, NodeSet};
 
-use super::quorum_read::HEDGE_DELAY;
 use super::{MIN_CHECK_INTERVAL, Purpose, Watch};
 use crate::health::HealthTable;
 use crate::statuses::{has_adopted_successor, has_quorum, is_cut_off, list_live_nodes};
 use crate::{Call, Failure, RoundStatus};
 
+/// How long a quorum read waits for a node before it asks another, and for a quorum once a weak one has
+/// answered. It doubles each time that a quorum read grows beyond a weak quorum.
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// How long a doubt lasts before another node is asked. Every node reports no peers for a moment when
 /// a round starts.
 const SURVEY_DELAY: Duration = Duration::from_secs(6);

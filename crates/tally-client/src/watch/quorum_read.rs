@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
+use super::doubt::HEDGE_DELAY;
 use super::doubt::is_doubtful;
 use super::{Purpose, Watch};
 use crate::health::{HealthTable, LONG_ATTEMPT_INTERVAL};
@@ -12,9 +13,6 @@ use crate::{Call, RoundStatus};
 
 /// The longest delay of a quorum read that is not the first. It doubles after one without news.
 const READ_DELAY: Duration = Duration::from_secs(3);
-/// How long a quorum read waits for a node before it asks another, and for a quorum once a weak one has
-/// answered. It doubles each time that a quorum read grows beyond a weak quorum.
-pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// How long a read without any answer waits instead, unless an upload needs it. The nodes may be busy
 /// with a crowd's handshakes, to which each further request adds one.
 const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(1_500);

@@ -325,3 +325,66 @@ fn summary_is_certified_only_by_a_quorum_of_this_shard() {
         [20]
     );
 }
+
+#[test]
+fn certificate_of_another_committee_or_round_is_ignored() {
+    let mut node = ShardNode::start(0);
+    let digest = crate::harness::create_digest(1);
+    for (shard, round, expected) in [
+        (0, ROUND, false),
+        (1, ROUND.next(), false),
+        (1, ROUND, true),
+    ] {
+        let (committee, kind) = (
+            node.round.get_shard_committee(ShardIndex(shard)),
+            ItemKind::Bid,
+        );
+        let certificate = certify(
+            committee,
+            SummaryStatement {
+                round,
+                kind,
+                digest,
+            },
+        );
+        node.receive(2, Message::SummaryCertificate(certificate.into()));
+        let certificate = &node.replica.get_report().summaries[0].certificate;
+        assert_eq!(
+            certificate.0.is_some(),
+            expected,
+            "shard {shard}, round {round}"
+        );
+    }
+
+    let status = node.create_claiming_status(node.now.wall);
+    let shard_committee = node.round.get_shard_committee(SHARD);
+    let forged = StatusCertificate(
+        (2..=8)
+            .map(|signer| sign(shard_committee, signer, status))
+            .collect(),
+    );
+    for (certificate, expected) in [
+        (Arc::new(forged), false),
+        (node.certify_status(2..=8, status), true),
+    ] {
+        node.receive_report(ControlReport {
+            certificate: Part(Some(certificate)),
+            ..ControlReport::default()
+        });
+        assert_eq!(node.replica.get_status().certificate.is_some(), expected);
+    }
+}
+
+#[test]
+fn directive_of_another_round_is_ignored() {
+    let mut node = ShardNode::start(1_000);
+    for (round_id, expected) in [(ROUND.next(), None), (ROUND, Some(Directive::CloseBids))] {
+        node.replica.handle_report(ControlReport {
+            round_id,
+            directive: Some(Directive::CloseBids),
+            ..ControlReport::default()
+        });
+        node.poll();
+        assert_eq!(node.replica.relayed, expected);
+    }
+}

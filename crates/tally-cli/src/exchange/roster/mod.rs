@@ -83,7 +83,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
         /// Add the column `shard`: each carrier's shard in a round with this many.
-        #[arg(long, value_name = "COUNT", value_parser = super::create::parse_shard_count)]
+        #[arg(long, value_name = "COUNT", value_parser = parse_shard_count)]
         shards: Option<NonZeroU8>,
         #[command(flatten)]
         roster: RosterArgument,
@@ -367,4 +367,10 @@ fn list_carriers(
         )
     });
     Ok(())
+}
+
+pub fn parse_shard_count(text: &str) -> Result<NonZeroU8, String> {
+    (text.parse().ok())
+        .filter(|count: &NonZeroU8| count.get() <= tally_protocol::Manifest::MAX_SHARDS)
+        .ok_or_else(|| format!("expected 1 to {}", tally_protocol::Manifest::MAX_SHARDS))
 }

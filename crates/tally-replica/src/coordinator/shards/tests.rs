@@ -378,3 +378,58 @@ fn only_decisions_on_the_control_logs_deadline_are_relayed_and_each_once() {
         );
     }
 }
+
+#[test]
+fn certificate_of_another_round_or_set_certifies_no_summary() {
+    let mut fixture = Fixture::new();
+    fixture.ledger.stage = Stage::BidsClosed;
+    let summary = create_summary(0);
+    fixture.report_summary(0, &summary, Some((0, &summary)));
+    for (round, kind, expected) in [
+        (ROUND.next(), ItemKind::Bid, false),
+        (ROUND, ItemKind::Claim, false),
+        (ROUND, ItemKind::Bid, true),
+    ] {
+        let (committee, digest) = (
+            fixture.tracker.round.get_shard_committee(ShardIndex(1)),
+            summary.digest(),
+        );
+        let mut report = ShardReport::default();
+        report.summaries[0] = SummaryReport {
+            summary: Part(Some(summary.clone())),
+            certificate: Part(Some(
+                certify(
+                    committee,
+                    SummaryStatement {
+                        round,
+                        kind,
+                        digest,
+                    },
+                )
+                .into(),
+            )),
+        };
+        fixture.receive_report(1, report);
+        fixture.poll(2..=21);
+        assert_eq!(fixture.is_complete(), expected, "round {round}, {kind:?}");
+    }
+}
+
+#[test]
+fn report_of_another_round_is_ignored() {
+    let Fixture {
+        mut node, tracker, ..
+    } = Fixture::new();
+    node.replica.shards = Some(tracker);
+    for (round_id, expected_count) in [(ROUND.next(), 0), (ROUND, 1)] {
+        let report = ShardReport {
+            round_id,
+            ..ShardReport::default()
+        };
+        node.replica.handle_shard_report(ShardIndex(0), report);
+        assert_eq!(
+            node.replica.shards.as_ref().unwrap().reports.len(),
+            expected_count
+        );
+    }
+}
