@@ -47,6 +47,21 @@ have the lowest priority, get 0.4. So fetching and verifying run one after the o
 shares and decryption, which take 4 s in a short undisturbed run, and I did not find out why. Limiting
 fetches to the rate of verification would probably make the drain steady but not shorter, since both compete for the same processors.
 
+## The same split with format 5
+
+One run of Thursday with separate clients and the build `38ee1a20`, split from 120 s before the close to 10 s after it. The result came **41.8 s** after the heal, and the target is 35. 2,937 timely bids were lost.
+
+| After the heal | Workers | Replica | Idle | Steal | Mbit/s in | |
+|---|---|---|---|---|---|---|
+| 1 to 19 s | 0.35 to 0.44 | 0.19 to 0.40 | 0 to 0.13 | 0.2 to 0.3 | 210 to 550 | The node fetches 1 GB and serves as much |
+| 19 to 34 s | 0.53 to 1.35 | 0.06 to 0.17 | 0 | 0.1 to 0.3 | 3 to 19 | It verifies the rest. The set closes at 23 s. |
+| 34 to 42 s | | | 0.7 to 1.5 | | | It waits for the 14th node, and the result follows. |
+
+That is one fast node, in vCPUs of 2. A slow one received about 200 Mbit/s and was never idle. So **nothing waits for a timer.** Each node lacks 282,000 bids, and at the 13,000 a second that these machines answer, the limit is 22 s, or 23 with the result.
+
+The one cost that served nothing was the replica thread's. Its profile was mostly lookups for acknowledgements that it had already counted: a backlog of thousands of batches keeps the periodic sweeps of all 20 peers running, at 25,600 ids a second.
+After the expiry they now run at down to an eighth of that rate. That could give the workers 0.2 vCPUs for 20 s, or 2 to 3 s. It has not been measured, and would not reach the target.
+
 ## Wrong guesses about slow links
 
 **Lost bids on a full link.** A simulator scenario with one FIFO link lost on-time bids in about a tenth of its seeds,

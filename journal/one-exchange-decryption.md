@@ -137,4 +137,4 @@ needs under one job a worker, so it pays nothing. Doing so for every report woul
 
 **The API kept serving the check after the share sets had arrived,** until the round ended. With four real nodes, one down and one paused from its result for 25 s, the archive had
 15,144,992 bytes during the pause and 15 s after it. A cached archive of a check is now compared with the replica's state at each request, and the second download had 27,378,022 bytes.
-That run needs a pause within 0.3 s of the result, so no test repeats it.
+`archive_with_a_check_is_replaced_once_the_share_sets_arrive` repeats that with nodes that delay their replication.

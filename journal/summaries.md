@@ -1,5 +1,7 @@
 # Summaries: from the shards' closed sets to the result and the checkpoint
 
+Shares are now [created from the totals' bases](shares-from-bases.md), which changes the costs from the last bid to the result.
+
 **Problem.** With several shards no process has every bid, and the one with the key shares has none. Ten times Thursday has 8,000,000 bids on 30,000 lanes.
 Its result is due 8 s after the close, and its conclusion 20 s after the claims. [The specification](../docs/spec/summaries.md) has the rules.
 
