@@ -34,7 +34,9 @@ One more run of the second row, under a profiler that failed to attach and 2 s a
 - **Wrong guess:** three syncs for each saved book would dominate. A sync took 1 to 8 ms, and there was no I/O pressure. The cost was page faults: mimalloc gives each thread its own pages, and with huge pages that was 4 MB a carrier.
 - A fixed pool would let 64 stalled carriers block all others. So a step gives up its permit after 100 ms, and keeps its thread. The first test of that passed without the timeout, because its pipe was refused instead of read. It now checks that 70 carriers are stalled.
 - **With 21 nodes the target is not shown.** They ran with TLS on 16 cores, of which they got about 4 at a load of 160 to 450. They needed 57, 92 and 78 CPU seconds, and the last receipt came after 14.7, 25.7 and 22.3 s.
-  The service used 6 to 7 CPU seconds, on other cores. The first run had the third row's version, and the others the fourth's. Whether load or the faster upload raised the nodes' cost is not known. Repeat this on a quiet machine.
+  The service used 6 to 7 CPU seconds, on other cores. The first run had the third row's version, and the others the fourth's. Whether load or the faster upload raised the nodes' cost is not known.
+- **On a quiet machine of 32 cores it is missed too,** with 21 nodes and TLS: 6.35, 6.09 and 6.38 s. I suspected the disk, but with the nodes' directories in memory it took 6.41, 5.78 and 5.62 s.
+  No core was idle for 5 s, which is about 160 CPU seconds, or 0.38 ms for a bid at each node. The processes were not profiled.
 - Claims still take a thread each: 6 to 7 s for 1,000 carriers, of which 8 to 10 CPU seconds in user mode, and 1.1 GB. Checking the awards takes 3 to 4 s and 1.7 GB.
 - A round of that size writes 76 MB of events with 21 nodes, mostly receipts.
 
