@@ -22,8 +22,9 @@ impl Workspace {
         let mut stream = TcpStream::connect(self.load_config(node).api_listen).unwrap();
         let (method, length) = (if body.is_empty() { "GET" } else { "POST" }, body.len());
         let head = format!("Host: node\r\nConnection: close\r\nContent-Length: {length}");
+        // The reply to this version is not chunked.
         let (request, mut reply) = (
-            format!("{method} {path} HTTP/1.1\r\n{head}\r\n\r\n{body}"),
+            format!("{method} {path} HTTP/1.0\r\n{head}\r\n\r\n{body}"),
             Vec::new(),
         );
         stream.write_all(request.as_bytes()).unwrap();
@@ -325,15 +326,21 @@ fn damage_that_a_read_finds_is_repaired_from_peers() {
 #[test]
 fn node_that_missed_only_the_claims_restores_the_archive_without_an_audit() {
     let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
+    // A node first serves a plaintext check, and stores its shares once it has verified them.
     let wait_for_archive = |workspace: &Workspace| {
         wait_until(|| {
-            (workspace.send_api_request(1, "/v1/rounds/1/archive", "").0 == 200).then_some(())
+            let (status, archive) = workspace.send_api_request(1, "/v1/rounds/1/archive", "");
+            workspace.write_file("archive", archive);
+            (status == 200 && workspace.run_json("audit archive", 0)["has_lane_shares"] == true)
+                .then_some(())
         })
     };
     wait_for_archive(&workspace);
     workspace.stop_node(1);
     for node in 2..=4 {
         wait_until(|| (workspace.get_node_status(node)["round"] == 2).then_some(()));
+        // It reports its archive once it has inspected that.
+        workspace.wait_for_readiness(node);
     }
     let log = fs::File::create(workspace.get_path("node-1.log")).unwrap();
     let mut command = workspace.create_command("node --config node-1.toml --log info");
