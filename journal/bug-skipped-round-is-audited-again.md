@@ -14,3 +14,5 @@ node only checks the documents against the checkpoint. Honest nodes can select d
 **Cost.** An honest node's bug is copied without the audit that would have found it. `tally node export` still audits. A node with a new disk still audits if no 7 peers selected the same shares.
 
 **Test.** `node_that_missed_only_the_claims_restores_the_archive_without_an_audit` in `tally-cli` was the expected failure.
+It failed once in 14 runs, at a load average of 500, and that output was not kept. Two races could cause an audit there, and the test now waits out both: the node was stopped
+before it had stored its own shares, or its peers had not yet inspected the round. A real node audits in those cases too.

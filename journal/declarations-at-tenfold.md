@@ -1,7 +1,21 @@
 # Declarations, the conclusion and the awards at Tenfold's size
 
 **Targets.** Thursday's 754,000 declarations, sent at once, within 15 s on 2 vCPUs. Tenfold's within 90 s, and its conclusion within 20 s.
-[Performance](../docs/performance.md) has the runs on machines. The figures here are from a host with a load average of 100 to 200, and from one run unless stated.
+[Performance](../docs/performance.md) has the runs on machines. The figures after the first table are from a host with a load average of 100 to 200, and from one run unless stated.
+
+## Tenfold on machines
+
+One run had 21 firms of three machines with 8 vCPUs each. All 7,660,934 declarations were sent at once, 55 s after the result, by when the nodes had had time to fold the bids.
+
+| | Measured | Target |
+|---|---:|---:|
+| From sending to the last receipt | 24.4 s | 90 s |
+| Concluding | 18.5 s | 20 s |
+| Replica steps over 64 ms, on all machines and in all phases | 1,621 of 11.1 million; two took over 0.5 s | None over 50 ms |
+| Resident memory of a coordinator, and of a further machine | 5.9 and 3.2 GiB | 32 GiB |
+
+On one coordinator, concluding was 2.5 s for the seals, 7.0 s for the shards' summaries, 5.6 s for the plan's job, and 3 s for the signatures and the end.
+The histogram of steps has no phases, so the cause of the slow ones is not known.
 
 ## Declarations
 
