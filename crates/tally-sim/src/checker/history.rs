@@ -271,6 +271,7 @@ impl Checker<'_> {
                 *max_ms = delay_ms.max(*max_ms);
             }
         }
+        let mut item_uploads = BTreeMap::<_, (Vec<Upload>, bool)>::new();
         let clients = clients.iter().enumerate();
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
@@ -300,12 +301,9 @@ impl Checker<'_> {
                         let effects = history.link_effects.entry(send.id).or_default();
                         model.apply_to_send(&send, effects.entry(*node).or_default());
                     }
-                    for node in find_excused_nodes(&send).iter() {
-                        let effects = history.link_effects.entry(send.id).or_default();
-                        // A delay of `grace` excludes a node from the precondition of P7.
-                        effects.entry(node).or_default().queue_delay_ms =
-                            self.scenario.grace_ms.into();
-                    }
+                    let (uploads, is_unrecorded) = item_uploads.entry(send.id).or_default();
+                    uploads.extend_from_slice(&send.uploads);
+                    *is_unrecorded |= reason == Some(Reason::NotRecordedBeforeClose);
                     history.add_send(send, &item.verdict);
                 } else {
                     // The shared checks know only bids. A claim can wait for the end of the round.
@@ -316,6 +314,16 @@ impl Checker<'_> {
                     );
                     report.unrecorded_claim_count += u64::from(item.verdict.receipt().is_none());
                 }
+            }
+        }
+        for (id, (uploads, _)) in item_uploads
+            .iter()
+            .filter(|(_, (_, is_unrecorded))| *is_unrecorded)
+        {
+            for node in find_excused_nodes(uploads).iter() {
+                let effects = history.link_effects.entry(*id).or_default();
+                // A delay of `grace` excludes a node from the precondition of P7.
+                effects.entry(node).or_default().queue_delay_ms = self.scenario.grace_ms.into();
             }
         }
         if !record.model.is_closed || record.model.is_cancelled {
@@ -340,13 +348,13 @@ impl Checker<'_> {
     }
 }
 
-/// Returns the nodes that had no duty to admit `send`, if no node has admitted it. They can refuse it as
+/// Returns the nodes that had no duty to admit a bid, if none of all its `uploads` was admitted. They can refuse it as
 /// `not_recorded_before_close`, which the shared checks would take to prove an admission.
-fn find_excused_nodes(send: &SendRecord) -> NodeSet {
-    if send.uploads.iter().any(|upload| upload.is_admitted) {
+fn find_excused_nodes(uploads: &[Upload]) -> NodeSet {
+    if uploads.iter().any(|upload| upload.is_admitted) {
         return NodeSet::default();
     }
-    let uploads = send.uploads.iter();
+    let uploads = uploads.iter();
     let is_timely = |upload: &&Upload| upload.latest_arrival_ms.is_some_and(|time_ms| time_ms < 0);
     let timely_nodes = uploads.clone().filter(is_timely).map(|upload| upload.node);
     NodeSet::from_iter(uploads.map(|upload| upload.node)).difference(timely_nodes.collect())
