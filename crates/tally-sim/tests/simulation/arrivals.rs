@@ -32,14 +32,14 @@ fn list_stops() -> [Fault; 2] {
 #[test]
 fn backlog_of_nodes_that_stop_after_the_close_is_counted() {
     run_cases(list_stops().into_iter(), |stop| {
-        let mut scenario = limit_links(Scenario::new(1, 7, 5), 250_000, 300);
+        let mut scenario = limit_links(Scenario::new(1, 7, 5), 150_000, 300);
         scenario.rounds[0].has_faulty_carriers = false;
         let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
         let scenario = scenario
             .with_fault(Open.offset_by(0), end_at(Shares), workers)
             .with_fault(Close.offset_by(2_500), end_at(Checkpoint), stop);
         let report = run_to_result(&scenario);
-        assert!(report.readmission_count > 0, "{report:?}");
+        assert!(report.readmission_count > 10, "{report:?}");
         assert_eq!(report.counted_bid_count, report.admitted_bid_count);
     });
 }
