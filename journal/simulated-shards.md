@@ -66,6 +66,6 @@ The other failures of the first sweeps were faults of the model:
 | The checker panicked (200956) | A cancelled round refused the made-up id of a rate probe. |
 
 After those fixes, 1,100 new seeds from 400,000 on passed with `--shards 1-4`. Before the last two, 958 of 960 from 200,000 on had, and all 200 with a lasting fault and 2 to 4 shards.
-A sweep of 20,000 takes about 20 hours of processor time, and has not been run.
+[A sweep of 20,000](shard-seeds.md) followed.
 
 Two malicious nodes of seven that announce submissions which do not exist delay the decryption from under 3 s to 22 s after the close. That is within the threat model's bound.
