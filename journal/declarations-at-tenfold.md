@@ -60,7 +60,7 @@ A plan of an earlier release still decodes, and is not rewritten.
 | CPU time | 9.8 to 10.3 s | 5.4 to 5.7 s |
 | With `--dry-run`, which proves nothing; two runs | 1.5 s | 1.5 s |
 
-The proofs of a win or a loss were the largest part. They now use the kernel's tables. By extrapolation Tenfold needs 730 s of CPU time, or 90 s on 8 vCPUs.
+The proofs of a win or a loss were the largest part. They now use the kernel's tables. At Tenfold on 8 vCPUs, `--dry-run` with its CSV file took 49 s. With the proofs, by extrapolation, it needs 730 s of CPU time, or 90 s on 8 vCPUs.
 Its notices have about 1.7 GB, which the exchange uploads to each of 21 nodes: 200 s on one link, and the largest cost that remains. Its awards exceed the rows of an xlsx file, so they need CSV.
 
 **A branch on a secret.** The first version added the digits' bias in a loop, where the compiler turned the carry into a branch. The kernel's check under valgrind found it after it had been

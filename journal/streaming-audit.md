@@ -17,7 +17,10 @@
 ## Limits
 
 At 1.45 Gbit/s, 34 GB take 190 s. The proofs take about 100 s on 8 vCPUs, so one link bounds the audit. The auditor keeps about 300 bytes for each declared bid, or 2.4 GB.
-[Performance](../docs/performance.md) has what was measured on machines.
+
+**On machines,** in one run, Tenfold's 34.6 GB passed in 314 s with 2.9 GiB of memory. That is not a figure for distant nodes. The client had chosen the most distant firm, and got 30 MB/s at 80 ms,
+so the links' delay was removed after 45 s. At that rate the audit would have taken 19 minutes. The limit above had ignored what one TCP connection carries. The HTTP/2 window of 16 MiB allows
+200 MB/s, so the guess is the kernel's send buffer. Ranges on several connections would lift that, but need a node that serves a range without knowing the whole length.
 
 With four firms of three processes each on one loaded host, 60,000 bids and 57,565 declarations (253 MB) took 10.1 s of CPU time, and the public archive 3.3 s. Each is one run.
 
