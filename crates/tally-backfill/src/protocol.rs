@@ -64,7 +64,7 @@ pub enum Reply {
     Batches(Vec<Vec<u8>>),
     Outcomes(Vec<CertifiedOutcomes>),
     Awarded(Vec<RoundId>),
-    /// Fewer than [`REPLY_SIZE`] bytes end the notices.
+    /// Fewer than `REPLY_SIZE` bytes end the notices.
     Notices(Vec<ExchangeSigned<Notice>>),
     Openings(Vec<u8>),
     /// The text of a committee file.
