@@ -27,5 +27,6 @@ They were found by reading. The first is a fault of the page, whose test failed 
 | The steps without a quorum had 120 s | They have a round of their own, which stays open. |
 | A click or a reload followed a file's reading, a save or a database write without waiting for it | The helpers wait for those. |
 | With one lying node, the other of two could lag | The test waits until all nodes have the bid. |
-| Exact counts of uploads and downloads, which a slow node raises by design | A repeated upload must follow an answer `missing`. The corrupt answer and the empty placements cannot be overtaken. |
+| Exact counts of uploads and downloads, which a slow node raises by design | A repeated upload must follow a decline or an answer `missing`. The corrupt answer and the empty placements cannot be overtaken. |
 | A fake clock advanced while a request was pending | It waits for the answers. |
+| A node's threads ran on after `SIGSTOP`, so a "paused" node answered an upload. That showed in 1 of 14 runs, and probably explains one failure of the suite. | The tests wait until every thread has stopped. |

@@ -3,7 +3,16 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
 import { once } from "node:events";
-import { copyFileSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  copyFileSync,
+  mkdtempSync,
+  openSync,
+  readFileSync,
+  readdirSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
+import { readFile } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
 import { type Server, createServer } from "node:net";
@@ -224,9 +233,23 @@ export class Committee {
     });
   }
 
+  /** Pauses `node`. Its threads can run for a while after the signal, so this waits for each. */
+  async pauseNode({ process }: Node): Promise<void> {
+    process?.kill("SIGSTOP");
+    const directory = `/proc/${process?.pid ?? ""}/task`;
+    const isStopped = (thread: string) =>
+      readFile(join(directory, thread, "status"), "utf8").then(
+        (status) => /^State:\s+[TZX]/m.test(status),
+        () => true,
+      );
+    await waitUntil("the node is paused", async () =>
+      (await Promise.all(readdirSync(directory).map(isStopped))).every(Boolean),
+    );
+  }
+
   /** Pauses `nodes` during `run`. Time without a quorum does not count towards a claim period. */
   async runWhilePaused<Result>(nodes: Node[], run: () => Promise<Result>): Promise<Result> {
-    for (const node of nodes) node.process?.kill("SIGSTOP");
+    await Promise.all(nodes.map((node) => this.pauseNode(node)));
     try {
       return await run();
     } finally {

@@ -36,8 +36,6 @@ let visitor: Page;
 /** The node of each upload of `carrier`, and of each of its queries for verdicts. */
 const uploads: string[] = [];
 const queries: string[] = [];
-/** The body of each answer to those queries. */
-const answers: Promise<string>[] = [];
 /** The node of each request of `carrier` for the public awards. */
 const awardRequests: string[] = [];
 /** The nodes that `visitor` has asked for their status. */
@@ -56,30 +54,36 @@ async function recordTexts(page: Page): Promise<() => Promise<string[]>> {
 }
 
 /**
- * Checks that `carrier` has repeated an upload only for a node that answered `missing`. Whether a node
- * does so for a stored bid depends on the speed of the machine.
+ * Checks that `carrier` has repeated an upload only after a node declined it or answered `missing`.
+ * Whether a node does so depends on the speed of the machine.
  */
 async function assertRepeatsWereRequested(): Promise<void> {
-  const bodies = await Promise.all(answers);
-  const missingCount = bodies.filter((body) => body.includes('"state":"missing"')).length;
-  assert.ok(uploads.length <= 1 + missingCount, `${uploads.join()} after ${bodies.join()}`);
+  const bodies = await carrier.evaluate<string[]>("answers");
+  const requestCount = bodies.filter((body) => /"state":"missing"|"code":/.test(body)).length;
+  assert.ok(uploads.length <= 1 + requestCount, `${uploads.join()} after ${bodies.join()}`);
 }
 
 before(async () => {
   await committee.start(7);
   await committee.openRound(LANES, "--close +1h --claim-period 25s --outage-hold 1h");
   browser = await launchBrowser();
-  carrier = await openPage(browser, `${committee.pageUrl}#bid`, (page) => {
+  carrier = await openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
     page.on("request", (request) => {
       const { origin, pathname } = new URL(request.url());
       if (pathname === "/v1/submissions") uploads.push(origin);
       if (pathname.endsWith("/outcomes")) queries.push(origin);
       if (pathname.endsWith("/awards")) awardRequests.push(origin);
     });
-    page.on("requestfinished", (request) => {
-      const readBody = async () => (await (await request.response())?.text()) ?? "";
-      if (request.url().includes("/outcomes")) answers.push(readBody().catch(() => ""));
-    });
+    // These are the bodies that the page has read, which Playwright's events do not tell.
+    await page.addInitScript(`{
+      const realFetch = fetch;
+      window.answers = [];
+      window.fetch = async (url, options) => {
+        const response = await realFetch(url, options);
+        if (options.method === "POST") response.clone().text().then((body) => answers.push(body), () => {});
+        return response;
+      };
+    }`);
   });
   await importKey(carrier, committee.readFile("carrier/secret.key"));
 });
@@ -94,7 +98,8 @@ test("a stored bid is uploaded once, although its verdict is late", async () => 
   await waitForBid(carrier, "WON", "Accepted");
   const entryOrigin = uploads.at(-1);
   const pausedNodes = committee.nodes.filter((node) => node.apiUrl !== entryOrigin).slice(0, 3);
-  uploads.length = queries.length = answers.length = 0;
+  uploads.length = queries.length = 0;
+  await carrier.evaluate("answers.length = 0");
   await committee.runWhilePaused(pausedNodes, async () => {
     await reviewPrice(carrier, "LATE", "1200");
     await waitUntil("the page has asked three nodes", () => new Set(queries).size >= 3);
@@ -108,14 +113,15 @@ test("a bid whose entry node is paused is uploaded to another node", async () =>
   let entryNode: Committee["nodes"][number] | undefined;
   await carrier.route(
     "**/v1/submissions*",
-    (route) => {
+    async (route) => {
       entryNode = committee.nodes.find((node) => route.request().url().startsWith(node.apiUrl));
-      entryNode?.process?.kill("SIGSTOP");
-      return route.continue();
+      if (entryNode) await committee.pauseNode(entryNode);
+      await route.continue();
     },
     { times: 1 },
   );
-  uploads.length = answers.length = 0;
+  uploads.length = 0;
+  await carrier.evaluate("answers.length = 0");
   try {
     await reviewPrice(carrier, "PAUSED", "1300");
     await waitForBid(carrier, "PAUSED", "Accepted");

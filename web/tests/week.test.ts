@@ -96,7 +96,8 @@ async function signalEntryNode(signal: NodeJS.Signals, send: () => Promise<void>
   await carrier.route("**/v1/submissions*", async (route) => {
     if (!entryNode) {
       entryNode = committee.nodes.find((node) => route.request().url().startsWith(node.apiUrl));
-      entryNode?.process?.kill(signal);
+      if (entryNode && signal === "SIGSTOP") await committee.pauseNode(entryNode);
+      else if (entryNode) await committee.stopNodes([entryNode], signal);
     }
     await route.continue();
   });
