@@ -150,6 +150,8 @@ pub(super) struct Fetcher {
     next_request: Duration,
     is_link_full: bool,
     is_deferring: bool,
+    /// Whether the link and the workers both have capacity, so that a second copy of a batch delays nothing.
+    may_hedge: bool,
     pacing: Option<Pacing>,
     queue_detector: QueueDetector,
 }
@@ -244,6 +246,7 @@ impl Fetcher {
     /// Fetches batch `id` from any peer, and first from those that have acknowledged it.
     pub fn require_batch(&mut self, context: &Context, id: BatchId) {
         self.insert_batch(context, id, Duration::ZERO);
+        self.hedge_batch(context, id);
         let others = context.peers().difference(self.batches[&id].holders);
         if !others.is_empty() {
             self.update_batch(id, |batch| {
@@ -254,6 +257,23 @@ impl Fetcher {
             });
         }
         self.prioritize_batch(context, id);
+    }
+
+    /// Stops waiting for the push or the reply that would bring batch `id`, once. If a weak quorum has
+    /// it and the log needs it, its sender is slow, and its whole block would wait (`journal/receipt-tail.md`).
+    fn hedge_batch(&mut self, context: &Context, id: BatchId) {
+        let batch = &self.batches[&id];
+        if self.may_hedge
+            && batch.rank.is_deferrable
+            && batch.holders.len() >= context.committee().weak_quorum()
+        {
+            self.update_batch(id, |batch| {
+                if let State::Requested(peer) = batch.state {
+                    batch.tried.insert(peer);
+                }
+                batch.state = State::Waiting(context.now.monotonic);
+            });
+        }
     }
 
     fn insert_batch(&mut self, context: &Context, id: BatchId, delay: Duration) {
@@ -473,6 +493,7 @@ impl Fetcher {
         });
         let has_queued_batch = self.iterate_first_ranks(peers).next().is_some();
         self.is_link_full &= has_queued_batch;
+        self.may_hedge = !environment.are_workers_busy && self.get_credit(peers) > 0;
         if !has_queued_batch
             || !(context.is_sending_vote()
                 || context.poll_deadline(Timer::Fetch, self.next_request))

@@ -198,6 +198,25 @@ fn hints_are_declined_only_on_a_full_link() {
 }
 
 #[test]
+fn ordered_batch_of_a_slow_origin_is_requested_from_one_other_holder_at_once() {
+    for is_offered in [true, false] {
+        let mut node = start_node();
+        let id = match is_offered {
+            true => offer_batch(&mut node, 2, 0, 0).id(),
+            false => create_batch(&node, 0, 1).id(),
+        };
+        assert_eq!(take_requests(&mut node).len(), usize::from(is_offered));
+        node.acknowledge(3..=9, id);
+        let mut require_batch = || {
+            (node.replica.log.mempool).require(&node.replica.context, id);
+            take_requests(&mut node)
+        };
+        assert!(matches!(require_batch()[..], [(3..=9, _)]));
+        assert_eq!(require_batch(), []);
+    }
+}
+
+#[test]
 fn batch_that_may_have_been_pushed_is_requested_late_and_from_one_holder_at_a_time() {
     let mut node = start_node();
     let id = create_batch(&node, 0, 1).id();
