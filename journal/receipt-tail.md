@@ -42,8 +42,25 @@ One node admits 5% of the bids, so the committee's p99 is about that node's 80th
 | The queue takes jobs round-robin by name | Peers cause exports, so a strict priority would let them starve verification. It also bounds the wait with several shards in a process, so they need not divide `worker_count`. |
 | Announcements and their signatures wait up to 50 ms for the next vote's packet | In the last 8 s each batch sent 40 packets of its own, by calculation a third of those between peers. |
 | Relayed batches come from memory while they wait for verification | Reading them back took 4% of a saturated machine in Last-second's drain. Weak references keep the memory's bound. |
+| A node asks another holder for an ordered batch whose push or reply is pending | See below. Only with credit and idle workers, so a backlog gets no second copies. |
 
-RESULTS
+## Results
+
+The first four changes ran together, so **none has a gain of its own,** and the last two have not run on separate machines. Each row is one run, and the rows had different machines.
+
+| Round | Build | p50 | p99 | p99 of the worst 10 s |
+|---|---|---|---|---|
+| Tenfold | `a911f7c6`, before | 0.40 | | 1.01 |
+| Tenfold | `0a828969` | 0.40 | 0.79 | 1.03 |
+| 152,000 bids/s on four machines | `0a828969` | 0.51 | 1.82 | 1.99 |
+
+**So these runs show no gain in the worst window.** In Tenfold, every other 10 s has 0.69 to 0.89 s, and only the last, with its pacing and announcements, exceeds 1 s. Neither run logged the steps.
+In both, one machine lost 3.6 vCPUs to its host. At 152,000 bids/s its link carried a quarter of its shard's bytes, and eight others lost about 2 vCPUs.
+
+A healthy node of that machine's shard often had whole blocks unverified, with idle workers. From the code, a slow origin's batch is ordered once 14 nodes have it. The others then wait 0.4 s for its push, or over 2 s for a reply, and
+a block needs all of its batches at 14 nodes. That is the reason for the last change. It is inferred from backlogs, and not traced. A client still stays with a slow node that answers.
+
+**The replica's steps.** In Tenfold with its declarations, the median machine had 16 steps of over 64 ms among 153,000, and none of over 128 ms. That is wall time. The target of 50 ms is missed, and which steps those were is unknown.
 
 ## What limits the rate
 

@@ -21,9 +21,16 @@ because four digits no longer fit the 64 bits of [the search](shared-search.md).
 
 ## The price is the search
 
-`decode_round`, with 20 bids a carrier and a price deviation of 20 steps. Each row is one run on one core at a load average of over 250, so the times are upper bounds.
+`decode_round`, with 20 bids a carrier and a price deviation of 20 steps. Each row is one run on one core at a load average of over 250. Its CPU time includes building the input, which is most of the first row.
 
-DECODE
+| Carriers | Steps | Hard elements | CPU time |
+|---|---|---|---|
+| 400,000 | 3 | 50 | 82 s |
+| 400,000 | 4 | 781 | 446 s |
+| 150,000 | 4 | 284 | 60 s |
+
+So Tenfold's result would come at least 2 s later on 21 coordinators of 8 vCPUs. With four steps, four such machines a firm took 152,000 bids/s for 20 s, at 71 µs of the workers and 3,580 bytes a bid, against 82 µs and 4,450 bytes on one machine
+with three. All 30,000 curves were exact, and the result took 4.3 s. That is one run of each, on different machines.
 
 The worst case is not measured. It grows with the roster to the power 1.5, which extrapolates from 20 s at 40,000 carriers to 10 minutes at 400,000 on 14 nodes of 2 vCPUs, and more if all bids are on one step.
 A peer's quota of trails is four times as large for these layouts, by the same extrapolation.
