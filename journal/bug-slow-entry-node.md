@@ -15,3 +15,5 @@ A model found it while testing the carrier's command against node processes, on 
 **Still open.** A node above that rate can make a large upload late. A probe must take about 20 ms to stand out from jitter, and a new connection carries only 14 kB in its first round trip,
 so a larger query would raise the limit to under 3 Mbit/s. Only uploading to two nodes at once removes it, which needs a window for each node. It was not built.
 The expected failure is `known_issue_client_stays_at_a_slow_node_above_the_rate_of_the_probe`.
+
+**Later.** [A second query of 17 kB](delivery-machine.md) raised the limit to about 3 Mbit/s, and that test now passes as `client_leaves_a_slow_node_that_takes_a_megabit_per_second`.
