@@ -41,6 +41,9 @@ Three more runs, with two nodes a core, sent until the deadline itself, from gen
 So a margin of 1 s gave no false evidence, and finds a fifth of the lost carriers in a large overload. It misses the time that a client waited for another node. The threshold is therefore two carriers, which three of the four nodes reached in the second row.
 A margin of 0.5 s would find more, but would hold a round for bids that no measure here calls lost.
 
+A model that reviewed this found that two carriers could hold a round at idle nodes. With HTTP/1.1 they could put an upload behind a long poll, and the time from its read to its handler counted in full.
+It now counts for no more than the measured waits. The table is from before that change.
+
 ## What remains
 
 A loss at fewer than 15 of 21 nodes causes no hold, since seven nodes without an outage rule one out. That is the price of not letting six malicious nodes and one slow one hold a round.

@@ -47,7 +47,8 @@ impl ArrivalClock {
         };
         let since_read = now - read_at;
         let age = (since_read + age).min(MAX_RECEIVE_AGE);
-        let read_delay = (since_read + self.wait).saturating_sub(age);
+        // A request can also wait behind a long poll of its connection, for as long as its client chooses.
+        let read_delay = (since_read.min(self.wait) + self.wait).saturating_sub(age);
         Arrival { age, read_delay }
     }
 }
@@ -55,6 +56,16 @@ impl ArrivalClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn request_behind_a_long_poll_is_not_delayed_by_the_node() {
+        for (is_busy, expected_ms) in [(false, 0), (true, 300)] {
+            let (mut clock, start) = (ArrivalClock::default(), Instant::now());
+            clock.record_read(start, Duration::from_millis(800), || is_busy);
+            let arrival = clock.get_arrival(start + Duration::from_secs(30));
+            assert_eq!(arrival.read_delay.as_millis(), expected_ms);
+        }
+    }
 
     #[test]
     fn waits_for_busy_threads_add_up_until_the_connection_is_idle() {
