@@ -8,6 +8,10 @@ use crate::Store;
 use crate::client::{Client, STATE_TIMEOUT};
 use crate::protocol::{Query, Reply, Report, RoundSummary};
 
+/// How often silent peers are asked again while no quorum has reported. A node that has just started may
+/// not have all its links yet, and with too few reports it spends minutes on an audit.
+const REPORT_RETRY_COUNT: usize = 3;
+
 pub(crate) struct Reports {
     pub by_peer: BTreeMap<NodeId, Report>,
     /// Whether those peers make a quorum with this node.
@@ -48,7 +52,16 @@ impl<S: Store> Client<S> {
     }
 
     pub async fn collect_reports(&self, round: RoundId, responders: &mut NodeSet) -> Reports {
-        let replies = self.ask_responders(responders, round, Query::Report).await;
+        let mut silent = *responders;
+        let mut replies = self.ask_responders(responders, round, Query::Report).await;
+        for _ in 0..REPORT_RETRY_COUNT {
+            silent = silent.difference(*responders);
+            if self.is_quorum(replies.len()) {
+                break;
+            }
+            replies.extend((self.ask_peers(silent, round, Query::Report, STATE_TIMEOUT)).await);
+            *responders = replies.iter().map(|(peer, _)| *peer).collect();
+        }
         let by_peer = BTreeMap::from_iter(replies.into_iter().filter_map(|reply| match reply {
             (peer, Reply::Report(report)) => Some((peer, *report)),
             _ => None,
