@@ -63,6 +63,20 @@ The shares are 2,580,000 constant-time multiplications on the one machine that m
 
 The simulator bounds the delay by 3 s for slow, stopped, equivocating and lying combiners, and now for one that calls easy and empty elements hard, whether or not its report is plausible.
 
+Seven real nodes with a threshold of 5 ran 3,000 lanes at 30 to 80 ms, as a development build at load averages of 27 to 55. A throwaway patch made nodes 1 and 2 faulty. The faults alternated, and every curve was exact.
+
+| Both nodes | From the closed set to the median honest node's result, s |
+|---|---|
+| Are honest | 0.50, 0.42, 0.29 |
+| Abort at their first chunk | 0.48, 0.46, 0.58 |
+| Report a wrong plaintext | 0.73, 1.00, 1.21 |
+| Report every element as hard, which is implausible here | 0.59, 0.49, 0.71 |
+| Sleep for 8 s before each chunk | 2.03, 2.04, **4.29** |
+
+**The last run misses the bound.** A timeout is up to 2 s, and a slow node can be the first backup of another. Two such timeouts fit that run, but its logs were not kept. So one slow combiner costs under 3 s, and
+several can cost a timeout each, until the fallback after three. The simulator's timeouts stay near their minimum, which hides that. A second backup that starts half a timeout after the first would close it for two. It is not built.
+Earlier runs at a load of 350 to 540 took 2 to 15 s, and 7 s without a fault.
+
 ## Left from the review of shards
 
 - **A shard's report** is now bounded by the round: the size of its totals, and from the result on 80 bytes a bid. A machine omits a summary until its coordinator's report allows that bound.
