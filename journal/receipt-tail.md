@@ -46,15 +46,24 @@ One node admits 5% of the bids, so the committee's p99 is about that node's 80th
 
 ## Results
 
-The first four changes ran together, so **none has a gain of its own,** and the last two have not run on separate machines. Each row is one run, and the rows had different machines.
+The changes ran together, so **none has a gain of its own.** The relay from memory is only in Thursday's run, where it has little to do, and the last change is in none. Each row is one run, and the builds had different machines.
+
+| Thursday at the entry node, ms | p50; p99 | The slowest 2%: published | Available | Ordered | Executed | Median machine's steal, vCPUs |
+|---|---|---|---|---|---|---|
+| Before | 355; 1,024 | 247 | 191 | 135 | 494 | 0.14 |
+| After | 373; **866** | 162 | 243 | 195 | 307 | 0.22 |
+
+The two steps that changed are a third shorter, on noisier hosts. Imported bids take 608 ms at the median instead of 860. An import still takes a starved node 200 ms.
 
 | Round | Build | p50 | p99 | p99 of the worst 10 s |
 |---|---|---|---|---|
+| Thursday | `38ee1a20`, before | 0.40 | 0.95 | 1.02 |
+| Thursday | After | 0.43 | | 1.13 |
 | Tenfold | `a911f7c6`, before | 0.40 | | 1.01 |
 | Tenfold | `0a828969` | 0.40 | 0.79 | 1.03 |
 | 152,000 bids/s on four machines | `0a828969` | 0.51 | 1.82 | 1.99 |
 
-**So these runs show no gain in the worst window.** In Tenfold, every other 10 s has 0.69 to 0.89 s, and only the last, with its pacing and announcements, exceeds 1 s. Neither run logged the steps.
+**So these runs show no gain in the worst window.** In Tenfold, every other 10 s has 0.69 to 0.89 s, and only the last, with its pacing and announcements, exceeds 1 s. Neither large run logged the steps.
 In both, one machine lost 3.6 vCPUs to its host. At 152,000 bids/s its link carried a quarter of its shard's bytes, and eight others lost about 2 vCPUs.
 
 A healthy node of that machine's shard often had whole blocks unverified, with idle workers. From the code, a slow origin's batch is ordered once 14 nodes have it. The others then wait 0.4 s for its push, or over 2 s for a reply, and
