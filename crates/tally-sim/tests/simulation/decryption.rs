@@ -44,7 +44,8 @@ fn every_node_combines_equally_many_chunks() {
     let mut scenario = create_scenario(1, 4, 3);
     scenario.rounds[0].lane_count = 1_024;
     let report = run_to_result(&scenario);
-    assert_eq!(count_jobs(&report, "create_shares"), 4 * 8, "{report:?}");
+    // A node can also create shares for a draft that it then discards, but it folds each chunk once.
+    assert_eq!(count_jobs(&report, "fold_plaintext"), 4 * 8, "{report:?}");
     assert_eq!(count_jobs(&report, "decrypt_totals"), (1 + 4) * 8);
 }
 
