@@ -26,6 +26,7 @@ The binary followed the main branch, so no commit has all of the seeds.
 | to 3,014,074 | `35e92ab9` | 0 |
 | to 3,019,049 | `3ac9244d` | 1 |
 | to 3,019,899 | `a3c4b75f` | 0 |
+| to 3,021,749 | `eb2e5227`, the first with the rewritten delivery | 0 |
 
 | Seeds | Symptom | Cause | Fix |
 |---|---|---|---|
