@@ -111,11 +111,13 @@ test("a stored bid is uploaded once, although its verdict is late", async () => 
 
 test("a bid whose entry node is paused is uploaded to another node", async () => {
   let entryNode: Committee["nodes"][number] | undefined;
+  let pause: Promise<void> | undefined;
   await carrier.route(
     "**/v1/submissions*",
     async (route) => {
       entryNode = committee.nodes.find((node) => route.request().url().startsWith(node.apiUrl));
-      if (entryNode) await committee.pauseNode(entryNode);
+      pause = entryNode && committee.pauseNode(entryNode);
+      await pause;
       await route.continue();
     },
     { times: 1 },
@@ -126,6 +128,8 @@ test("a bid whose entry node is paused is uploaded to another node", async () =>
     await reviewPrice(carrier, "PAUSED", "1300");
     await waitForBid(carrier, "PAUSED", "Accepted");
   } finally {
+    // The page can fail over first, and a wait for a node that has been resumed would never end.
+    await pause;
     entryNode?.process?.kill("SIGCONT");
   }
   await assertRepeatsWereRequested();

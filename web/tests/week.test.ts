@@ -93,15 +93,19 @@ function testWhileBidding(name: string, run: () => Promise<void>): void {
 /** Sends `signal` to the node that gets the next upload, just before the upload leaves. */
 async function signalEntryNode(signal: NodeJS.Signals, send: () => Promise<void>) {
   let entryNode: Committee["nodes"][number] | undefined;
+  let fault: Promise<void> | undefined;
   await carrier.route("**/v1/submissions*", async (route) => {
     if (!entryNode) {
       entryNode = committee.nodes.find((node) => route.request().url().startsWith(node.apiUrl));
-      if (entryNode && signal === "SIGSTOP") await committee.pauseNode(entryNode);
-      else if (entryNode) await committee.stopNodes([entryNode], signal);
+      if (entryNode && signal === "SIGSTOP") fault = committee.pauseNode(entryNode);
+      else if (entryNode) fault = committee.stopNodes([entryNode], signal);
+      await fault;
     }
     await route.continue();
   });
   await send();
+  // The page can fail over before the signal has taken effect.
+  await fault;
   await carrier.unrouteAll({ behavior: "ignoreErrors" });
   assert.ok(entryNode);
   assert.ok(uploads.some(({ origin }) => origin !== entryNode?.apiUrl));
