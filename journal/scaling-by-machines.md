@@ -79,3 +79,62 @@ The limit is the grace and 0.6 s of messages, since there was no backlog. It doe
 
 With pages that open at their shard's machine and the faster opening, decryption and declarations: does Tenfold meet its targets from the opening to the audit? Does it lose a bid if 14 firms each lose a machine at the peak,
 and does a replaced machine catch up under that load? What do four machines of 8 vCPUs sustain? The smallest cluster has 63 such machines, 21 more for the last question, and 18 for the generators.
+
+The build is `0a828969`, which still has the old delivery. Each row is one run, with 400,000 carriers in the roster and 30,000 lanes. A page opens 3 to 15 s before its first bid, or to 10 s in the last two rows, whose carriers have 60 bids.
+Four machines use `--steps-per-element 4`. Phases are for 50% and 90% of the firms without a fault, and the last one. The limit is 2.6 s in every row.
+
+| Machines | Load | Lost | Receipt p50; p99; in the worst 10 s | Every proof checked | Set closed | Result | Pages after it: 50%, 99% | Connections |
+|---|---|---|---|---|---|---|---|---|
+| 3 | Tenfold | **0** | 0.40; 0.79; **1.03** | 0.4, 0.5, 0.5 | 2.5 | **4.7,** 5.0, 8.0 | 1.6, 7.1 | 1.4 |
+| 3 | 47,000/s for 60 s; 14 machines killed at −40 s | **0** | 0.43; 1.00; 1.17 | 0.7, 0.7, 0.7 | 4.6 | 9.8, 9.8, 9.8 | 0.6, 29 | 2.7 |
+| 4 | 150,000/s for 20 s, **invalid** | 0 on 19 of 21 machines | 0.52; 1.9 in the worst | 0.5, 3.7, 21 | 2.6 | 4.6, 6.3, 15 | 0.9, 2.0 | 2.1 |
+| 4 | 152,000/s for 20 s | **0** | 0.51; 1.82; 1.99 | 1.3, 2.0, over 18 | 2.5 | 4.3, 4.5, 15 | 0.4, 0.8 | 2.4 |
+| 4 | 200,000/s for 15 s, **invalid** | 48 on 16 of 18 machines | 0.87; 3.0; 3.3 | 1.4, 5.2, 34 | 2.7 | 5.6, 6.9, 15 | 0.4, 0.9 | 2.9 |
+
+All 30,000 curves were exact in the three valid runs. In the other two, two generators' machines collapsed and wrote no output, so the curves were only checked against their bounds.
+At 152,000/s, 470 late bids got their refusals up to 20 s after the result, which the replay reports as a violation. They were in the queues of carriers with slow uplinks, who went on uploading after the close.
+
+| Median vCPUs of 8 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in; out | Requests/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Tenfold's last 120 s, the coordinator's machine | 1.32 | 0.31 | 0.20 | 0.18 | 1.02 | 0.34 | **4.42** | 6% | 563; 644 | 672 |
+| The others | 1.38 | 0.31 | 0.19 | 0.16 | 0.99 | 0.41 | **4.47** | 6% | 559; 632 | 563 |
+| Until the closed set, the coordinator's | 3.27 | 0.28 | 0.23 | 0.08 | 0.96 | 0.19 | 2.67 | 2% | 561; 78 | 1,607 |
+| Until the result, the coordinator's | 2.77 | 0.27 | 0.25 | 0.27 | 0.96 | 0.22 | 2.66 | 10% | 492; 621 | 1,897 |
+| The others | 0.00 | 0.27 | 0.02 | 0.03 | 0.59 | 0.22 | **6.89** | 0% | 28; 56 | 1,735 |
+| 152,000/s, the coordinator's | 2.66 | 0.35 | 0.33 | 0.26 | 1.37 | 0.27 | 2.52 | 8% | 1,123; 1,102 | 638 |
+| The others | 2.69 | 0.30 | 0.30 | 0.22 | 1.18 | 0.37 | 2.65 | 9% | 1,082; 1,080 | 424 |
+| 200,000/s, the others | 3.54 | 0.37 | 0.42 | 0.27 | 1.35 | 0.45 | 1.19 | 15% | **1,381;** 1,322 | 715 |
+
+### Tenfold, from the opening to the audit
+
+| Step | Time | Target |
+|---|---|---|
+| From signing the proposal until generator 1 had the terms; 7.4, 6.3 s in two other runs | 6.5 s | 6 s |
+| From the close to the result, at the median node | 4.7 s | 8 s |
+| 7,660,934 declarations, sent at once 60 s after the close, until the last receipt | 24.4 s | 90 s |
+| Concluding | 18.5 s | 20 s |
+| `round audit --full` of 34.6 GB on 8 vCPUs, in 2.9 GiB and 1,310 CPU seconds | 314 s | It passed |
+| `exchange award --dry-run` | 49 s | |
+
+- **The result is at 1.8 times its limit,** which counts no decryption. The coordinators now create their shares during the grace. The last node's host withheld 3.3 to 3.6 of its vCPUs in all four runs without a fault.
+- **The coordinator's machine no longer saturates first.** It answers 672 requests a second against 563, and uses the same CPU time.
+- The audit's list of counted bids equalled the carriers and lanes with receipts. It chose a firm 80 ms away, and read 30 MB/s from it, which would have taken 19 minutes. I removed the delay after 45 s.
+- The declarations were proved in the 55 s after the result, in which the nodes also read their bids back. Carriers that declare at once would wait longer.
+- On the median machine, 16 of the replica's steps took over 64 ms, and none over 128 ms, from the opening to the conclusion. The worst machine had 151, and four over 256 ms.
+- The pages' 99% was 2.5 to 5.6 s on 14 generators' machines, and up to 28 s on the four others. Nine of the 18 lost over 3 vCPUs to their hosts for a second.
+
+### Fourteen firms lose a machine
+
+Seven coordinators and seven machines of shard 1 were killed 40 s before the close. The median receipt rose from 0.53 to 0.81 s for one second.
+One of the seven machines started with an empty disk 4 s later. Its counts stood still for 7 s or more, and followed the others' 12 s after its start. The run does not show that a quorum needed its votes.
+
+The result took 9.8 s on idle machines: 4.3 s for the shards' seals, 3.4 s until the 14th set of shares, and 1.4 s more. The pages' 29 s were on two starved generators' machines, and 11 pages never had the result; elsewhere the 99% was 2.9 to 4.8 s.
+
+### What stops four machines
+
+- **At 152,000 bids/s, the tail.** The median machine is a third idle and the median receipt takes 0.5 s, but the p99 is 1.8 s, so the target of 1 s is missed. Some hosts withheld 2.7 to 3.5 vCPUs, and a bid waits for its entry machine.
+  That this is the whole tail is a guess: these runs had no trace of the receipts' path.
+- **At 200,000, the links.** The nodes accepted 195,000 a second while every machine received 1,380 Mbit/s, of about 1,450. A bid is 3,552 bytes with its hints, so four such links end at 204,000.
+  240,000 needs five machines, or smaller bids, and I did not run it. The workers need 71 µs a bid, so the CPUs would end at about 260,000.
+- **The generators' machines collapse before the nodes.** Once one falls behind, its kernel and tunnel take 5 to 6 vCPUs for 20 Mbit/s, also after the host has stopped withholding any, and stay so for a minute.
+  That looks like small packets, from retransmissions and new connections, filling a tunnel that thousands of pages share. Real carriers share none. It was not traced.

@@ -297,3 +297,8 @@ One run each, on the same machines, with the seeds of the third table. The two s
   All 2,937 were lost on two generators' machines whose hosts withheld 3.4 and 4.6 vCPUs near the close, and 19 verdicts came 14 s after the result. The clients' queries and five connections a page had made that load.
 - Thursday's 753,536 declarations took 38 s, and concluding 6.8 s. The workers were reading the bids back from disk while the declarations arrived.
 - Three runs never started, which cost 8 core-hours. My script restarted each node without waiting for the others to stop, so empty nodes learned the previous run's blocks and waited for batches that nobody had.
+
+## The sixth question
+
+Does the rewritten delivery end the losses of Last-second and Marketplace under faults, and do pages now leave a failed node in time? What are Thursday's result, its declarations and the sustained rates with all changes?
+That needs the clusters of the fourth and fifth questions again, one after the other.
