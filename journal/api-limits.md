@@ -30,7 +30,9 @@ read, so a request that cannot get even its 8 KiB closes the connection.
 
 ## Measurements
 
-`benchmarks/api_flood` has the method, and [the performance page](../docs/performance.md#one-greedy-address) the figures.
+In `benchmarks/api_flood`, 4,000 separate carriers send 2,000 bids/s to four local nodes while one other address floods them with unfinished
+uploads, unread responses, connections, handshakes, downloads, polls or slow archive reads. In one run of each, most on a busy machine, the honest p99 was 152 to 317 ms, against
+171 ms undisturbed. A node needed at most 766 MiB, against 398.
 
 - The first `handshakes` run never finished. The hog closed each connection normally, and the likely cause is that
   its sockets in `TIME_WAIT` used up the ephemeral ports of the one machine that the honest clients share with it:

@@ -302,3 +302,52 @@ One run each, on the same machines, with the seeds of the third table. The two s
 
 Does the rewritten delivery end the losses of Last-second and Marketplace under faults, and do pages now leave a failed node in time? What are Thursday's result, its declarations and the sustained rates with all changes?
 That needs the clusters of the fourth and fifth questions again, one after the other.
+
+## The sixth table: `5717b4df`
+
+One run each, with the seeds and faults of the fifth table. The hosts were noisier than before: in every run on 2 vCPUs, some generators' machine lost over 4 vCPUs for a second. No result was held, and no node logged a late read.
+Every curve was exact, except in the two invalid runs, where a generators' machine wrote no output and only bounds could be checked.
+
+| Round | Lost | Receipt p50; p99 | Every bid decided | Set closed | Result certified | Limit | Pages: 50%, 99% | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|---|
+| Last-second | 0 | 0.60; 14 | 11.7, 13.2, 13.5 | 5.2 | **15.1,** 18.8, 21.5 | 8.2 | 0.7, 2.9 | 1.10; 1.6 |
+| Paused | **21** | 0.64; 19 | 15.5, 18.2, 18.5 | 9.2 | 20.2, 21.2, 21.3 | 8.2 | 0.7, 1.7 | 1.22; 1.9 |
+| Killed | 0 | 0.54; 20 | 14.4, 16.3, 16.4 | 7.3 | 18.5, 19.4, 19.5 | 8.2 | 0.6, 1.3 | 1.15; 1.7 |
+| With a spike of 328,000, **invalid** | 0 on five of six machines | 13; 29 | | 13.0 | 31.0, 32.1, 39.3 | 21.1 | 0.3, 2.3 | |
+| Thursday | 0 | 0.43; 1.13 | 0.5, 0.6, 0.8 | 2.4 | **3.4,** 3.5, 3.7 | 2.6 | 0.5, 0.9 | 1.05; 1.1 |
+| 4,700 bids/s for 30 s with 40,000 pages, paused | 0 | 0.44; 4.1 | 1.0, 1.3, 1.5 | 2.5 | 4.3, 4.4, 10.6 | 2.6 | 0.9, 4.3 | 1.09; 1.6 |
+| 7,000 bids/s for 30 s | 0 | 0.50; 1.49 | 0.4, 0.4, 0.7 | 2.3 | 3.1, 3.1, 13.9 | 2.6 | 0.2, 2.2 | 1.05; 1.7 |
+| Marketplace, paused, **partly invalid** | **62** on 11 of 12 machines | 0.59; 20 | About 14 | 14.3 | **21.5,** 24.6, 25.4 | 3.0 | 1.0, 3.6 | 2.0 connections |
+| Marketplace, killed | 0 | 0.56; 8.7 | 6.3, 7.5, 7.5 | 6.5 | 10.0, 11.6, 13.7 | 3.0 | 1.1, 2.9 | 1.08; 1.7 |
+
+| Window, median vCPUs | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Last-second, the last 4 s, of 2 | 0.61 | 0.22 | 0.08 | 0.14 | 0.55 | 0.29 | 0.03 | 5% | 170 | 592 | 2,957 |
+| Until the closed set, at 5.2 | 0.51 | 0.09 | 0.23 | 0.12 | **0.62** | 0.33 | 0.01 | 7% | 697 | 419 | 4,791 |
+| Until the result, at 18.8 | **0.93** | 0.12 | 0.05 | 0.07 | 0.31 | 0.15 | 0.29 | 4% | 75 | 604 | 8,925 |
+| Thursday, the last 120 s | 0.45 | 0.09 | 0.09 | 0.10 | 0.35 | 0.22 | 0.65 | 5% | 138 | 182 | 4,712 |
+| Until the closed set, at 2.4 | 0.51 | 0.09 | 0.02 | 0.04 | 0.18 | 0.05 | **0.99** | 1% | 11 | 480 | 463 |
+| Until the result, at 3.5 | 0.56 | 0.04 | 0.05 | 0.10 | 0.26 | 0.08 | 0.84 | 5% | 65 | 1,168 | |
+| 7,000 bids/s, the last 25 s | 0.70 | 0.10 | 0.11 | 0.12 | 0.46 | 0.16 | 0.25 | 4% | 200 | 156 | 6,966 |
+| Marketplace, paused, the last 10 s, of 8 | **4.20** | 0.51 | 0.43 | 0.26 | 1.10 | 0.65 | 0.79 | 15% | 1,176 | 1,817 | 22,944 |
+| Until the closed set, at 14.3 | 1.35 | 0.55 | 0.25 | 0.18 | 0.93 | 1.19 | **3.37** | 13% | 335 | 2,794 | 17,519 |
+| Until the result, at 24.6 | 2.29 | 0.47 | 0.07 | 0.15 | 0.64 | 0.60 | **3.44** | 20% | 55 | 3,103 | |
+| Marketplace, killed, the last 10 s | **4.26** | 0.49 | 0.43 | 0.27 | 1.09 | 0.72 | 0.46 | 16% | 1,215 | 1,371 | 29,979 |
+| Until the closed set, at 6.5 | 3.16 | 0.71 | 0.40 | 0.23 | 1.02 | 0.92 | 1.31 | 18% | 718 | 5,031 | 30,677 |
+| Until the result, at 11.6 | 3.49 | 0.59 | 0.10 | 0.17 | 0.72 | 0.75 | 1.96 | 23% | 106 | 4,621 | |
+
+### What stands in the way
+
+- **Thursday is at 1.3 times its limit, and Last-second at 1.8.** Last-second's machines are busy from the spike until their result, and the tunnel, the kernel and the host take almost half until the set closes.
+- **The last nodes are slower machines.** In Last-second their hosts withheld 0.7 of the 2 vCPUs, against 0.2, and on Thursday 0.9. They were never idle, and had no more requests.
+- **The 21 were the ends of two uploads** on about 2 Mbit/s, on a generators' machine that had lost 4.9 vCPUs; the generators' p99 lag was 0.6 s in that run. So the run neither shows a loss of the client's nor excludes one.
+- **10,000 bids/s on 2 vCPUs is out of reach.** At 7,000 the median machine has 0.25 vCPUs left. Twelve entry nodes had a p99 of about 1 s or less, and the slowest 2.1 s; the slowest 2% of the bids waited 0.8 s for their entry node's execution.
+- **Thursday's 753,491 declarations took 25 s,** against a target of 15, although they started 30 s after the close. Concluding took 8.8 s.
+- **The doubled spike did not find the point at which bids are lost.** One generators' machine had lost 4 to 5 vCPUs since before the spike and wrote no output, so the nodes got 498,000 of the 564,000 bids. The other five machines lost none.
+- **The paused Marketplace took 21.5 s, against 7.9 s in the fourth table.** Three of the 14 undisturbed nodes lost 1.2 to 2.3 vCPUs to their hosts, and one was 230,000 proofs behind at the close.
+  In the next 8 s the others decided only 7,000 bids a second, with empty queues, and the two slowed nodes fell 150,000 bids behind with idle workers. So the quorum probably waited for batches to reach the slowed nodes; that was not traced.
+  The 62 were the ends of three uploads, two of them on 1.1 Mbit/s.
+- **Marketplace's workers took about 140 µs an accepted bid, against 99 in the fourth table.** These were other and busier hosts, on which the generators also encrypted 15% more slowly, and Thursday's workers cost what they did before.
+  A regression on 8 vCPUs is not excluded, and needs the two builds on the same machines.
+- Pages now leave a failed node: their 99% is 2.9 to 3.6 s, against 10 to 12. The last ones, at 20 and 29 s, were not traced.
+- Not run with this build: the split, uneven traffic, the whole of Thursday with faults, Marketplace without a fault, and the sustained rate on 8 vCPUs.
