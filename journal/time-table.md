@@ -344,8 +344,8 @@ Every curve was exact, except in the two invalid runs, where a generators' machi
 - **10,000 bids/s on 2 vCPUs is out of reach.** At 7,000 the median machine has 0.25 vCPUs left. Twelve entry nodes had a p99 of about 1 s or less, and the slowest 2.1 s; the slowest 2% of the bids waited 0.8 s for their entry node's execution.
 - **Thursday's 753,491 declarations took 25 s,** against a target of 15, although they started 30 s after the close. Concluding took 8.8 s.
 - **The doubled spike did not find the point at which bids are lost.** One generators' machine had lost 4 to 5 vCPUs since before the spike and wrote no output, so the nodes got 498,000 of the 564,000 bids. The other five machines lost none.
-- **The paused Marketplace took 21.5 s, against 7.9 s in the fourth table.** Three of the 14 undisturbed nodes lost 1.2 to 2.3 vCPUs to their hosts, and one was 230,000 proofs behind at the close.
-  In the next 8 s the others decided only 7,000 bids a second, with empty queues, and the two slowed nodes fell 150,000 bids behind with idle workers. So the quorum probably waited for batches to reach the slowed nodes; that was not traced.
+- **The paused Marketplace took 21.5 s, against 7.9 s in the fourth table.** At least three of the 14 undisturbed nodes lost 1.2 to 2.3 vCPUs to their hosts, and one was 230,000 proofs behind at the close.
+  In the next 8 s the nodes decided only 7,000 bids a second, most with empty queues. By the closed set the two slowed nodes were 150,000 bids behind, with nothing to verify. So the quorum probably waited for batches to reach the slowed nodes; that was not traced.
   The 62 were the ends of three uploads, two of them on 1.1 Mbit/s.
 - **Marketplace's workers took about 140 µs an accepted bid, against 99 in the fourth table.** These were other and busier hosts, on which the generators also encrypted 15% more slowly, and Thursday's workers cost what they did before.
   A regression on 8 vCPUs is not excluded, and needs the two builds on the same machines.
