@@ -30,6 +30,8 @@ const LONG_UPLOAD_SIZE: usize = 8 * SUBMISSION_SIZE;
 /// The window holds what the uplink carries in this time and two round trips. It exceeds the time to
 /// a receipt, because a proxy that buffers responses delays acknowledgements until then.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
+/// The most by which the rate that sizes the window at a busy node exceeds the measured one.
+const MAX_RATE_FACTOR: f64 = 3.0;
 /// The payload rate in bytes per second that a 128 kbit/s uplink always reaches.
 const MIN_UPLOAD_RATE: f64 = 12_000.0;
 /// The longest time between two acknowledgements of a node that counts as progress.
@@ -390,7 +392,10 @@ impl Uplink {
             time if time < FINAL_PERIOD => {
                 max_size.min(max_rate * time.min(duration * 3 / 2).as_secs_f64())
             }
-            _ if self.is_node_busy && is_behind => rate * FINAL_PERIOD.as_secs_f64(),
+            // The node's delay is part of `rate`, so that can be far below the uplink's.
+            _ if self.is_node_busy && is_behind => {
+                max_rate.clamp(rate, MAX_RATE_FACTOR * rate) * FINAL_PERIOD.as_secs_f64()
+            }
             _ => max_size.min(rate * duration.as_secs_f64()),
         };
         self.window = MAX_WINDOW.min(size as usize);
