@@ -82,6 +82,13 @@ In the simulator, seeds 0 to 149 counted 35,578 bids against 35,562, and clients
 - A pending poll at a former holder counted as progress, and delayed a verdict by 17 s.
 - Uploads take the budget before questions, but sending them first on the wire cost 20 bids to isolated nodes.
 
+Two older reproductions on node processes failed after the rewrite, although the model's tests passed.
+
+- **Nodes that acknowledge 0.7 s late** made 407 and 221 of 3,005 bids late that had 2 s to spare, against none before. The window followed a rate that includes the node's delay. It now follows the rate since the first heartbeat, up to three times the other.
+  Three runs then lost none. The model needs a tighter case to show it, which is now a test.
+- **Twenty bids on 1 Mbit/s in the last 1.2 s, with five paused nodes.** That reproduction counts a lost bid whose copy started early enough for an idle uplink, and it still fails. The client lost 154 and 209 of 4,001 bids, and the old one 172 and 216, but the old one copied later.
+  I restored the copy at half time. The reproduction then passed, while 308 and 209 bids were lost, and a test of the model lost 10. So I did not keep it.
+
 ## What stands in the way
 
 The code has 2,651 lines and 19 time constants. The aim was 1,907 lines.

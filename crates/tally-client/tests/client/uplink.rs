@@ -269,6 +269,18 @@ fn slow_acknowledgements_do_not_truncate_a_long_upload() {
 }
 
 #[test]
+fn window_at_a_slow_node_opens_in_time_for_a_tight_upload() {
+    for (scenario, copy_time) in create_scenarios(5_000, 1_000) {
+        let scenario = Scenario {
+            read_delay: ms(700),
+            ..scenario
+        };
+        let run = set_known_close(scenario, copy_time + ms(1_700)).run();
+        assert_eq!(run.count_items(None), 5 * 1_000);
+    }
+}
+
+#[test]
 fn client_leaves_a_node_that_is_too_slow_for_the_deadline() {
     for (fault, bid_count, close_ms) in [
         (Fault::SlowPath(160), 200, 20_000),
