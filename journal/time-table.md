@@ -351,3 +351,8 @@ Every curve was exact, except in the two invalid runs, where a generators' machi
   A regression on 8 vCPUs is not excluded, and needs the two builds on the same machines.
 - Pages now leave a failed node: their 99% is 2.9 to 3.6 s, against 10 to 12. The last ones, at 20 and 29 s, were not traced.
 - Not run with this build: the split, uneven traffic, the whole of Thursday with faults, Marketplace without a fault, and the sustained rate on 8 vCPUs.
+
+## The seventh question
+
+Is the paused Marketplace slower with `c445cae2` than with `528768cd`, or were the hosts? The sixth table's run also slowed its two nodes only from 5 s before the close, and the fourth's throughout.
+The two builds must alternate on the same 21 nodes of 8 vCPUs with the same faults, beside generators' machines that do not starve. The round's last 60 s have its whole burst, so the rest is omitted, and all 150,000 pages stay.
