@@ -30,12 +30,17 @@ def encode_edwards_point(point):
     return (y | x % 2 << 255).to_bytes(32, "little")
 
 
-def sign_message(seed_byte, message, torsion=NEUTRAL_POINT):
-    """Sign by RFC 8032 with a seed of protocol.md 11, and add `torsion` to R."""
+def expand_seed(seed_byte):
+    """Return the nonce prefix, the secret scalar and the public key of a seed of protocol.md 11."""
     prefix, secret = divmod(hash_to_integer(bytes([seed_byte]) * 32), 2**256)
     secret = secret & (2**254 - 8) | 2**254
+    return prefix, secret, encode_edwards_point(ed25519.multiply_point(secret, ed25519.BASE_POINT))
+
+
+def sign_message(seed_byte, message, torsion=NEUTRAL_POINT):
+    """Sign by RFC 8032, and add `torsion` to R."""
+    prefix, secret, key = expand_seed(seed_byte)
     nonce = hash_to_integer(prefix.to_bytes(32, "little") + message) % ORDER
-    key = encode_edwards_point(ed25519.multiply_point(secret, ed25519.BASE_POINT))
     nonce_point = ed25519.add_points(ed25519.multiply_point(nonce, ed25519.BASE_POINT), torsion)
     commitment = encode_edwards_point(nonce_point)
     return commitment + encode_scalar(nonce + hash_to_integer(commitment + key + message) * secret)

@@ -1,9 +1,11 @@
 """Edits of the archives of a round with 3 shards, for which node 4 delegated no keys."""
 
 from archive_cases import Case
+from provers import expand_seed, sign_message
 from public_cases import read_lane, write_lane
-from sample import sign_record
-from tally_verifier.messages import Delegate
+from sample import COMMITTEE, ROUND_ID, sign_record
+from tally_verifier.digests import hash_possession
+from tally_verifier.messages import Delegate, DelegatedKey
 
 SHARD_CASES = []
 
@@ -66,6 +68,15 @@ def delegate_before_manifest(sample):
 @expect_verdict("3.11", "it has 0 keys, and shard_count is 1", "completed")
 def delegate_without_shards(sample):
     sample.archive.setup.append(sign_record(4, Delegate([])))
+
+
+@expect_verdict(None, "completed", "completed")
+def delegate_every_shard_before_a_round_with_one(sample):
+    def create_key(shard):
+        seed_byte, digest = 50 + shard, hash_possession(COMMITTEE.id, ROUND_ID, 4, shard)
+        return DelegatedKey(expand_seed(seed_byte)[2], sign_message(seed_byte, digest))
+
+    sample.archive.setup.insert(0, sign_record(4, Delegate(list(map(create_key, range(16))))))
 
 
 @expect_verdict("5.3", "the result counts other bids", "sharded-public")

@@ -97,7 +97,8 @@ def _check_delegations(
                     is_valid_key(each.key) and is_valid_signature(each.key, digest, each.proof),
                     f"the key or proof of shard {shard} is invalid",
                 )
-        shard_keys[node] = [each.key for each in body.keys[:shard_count]]
+        # In a round with one shard, a node signs with its identity key.
+        shard_keys[node] = [each.key for each in body.keys[:shard_count] if shard_count > 1]
     return shard_keys
 
 
