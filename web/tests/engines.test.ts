@@ -24,6 +24,9 @@ const ENGINES = [
   })),
   { name: "WebKit", program: "WebKitWebDriver", capabilities: {} },
 ];
+// WebKit's compiler threads signal the running thread, and a signal overwrites locals of its baseline
+// WebAssembly code (journal/bug-webkit-stack-pointer.md). With this option, that thread waits for them.
+process.env.JSC_useConcurrentJIT = "false";
 const CARRIER_IDS = ["B", "C", "D", "E"];
 
 const committee = new Committee();
