@@ -356,3 +356,26 @@ Every curve was exact, except in the two invalid runs, where a generators' machi
 
 Is the paused Marketplace slower with `c445cae2` than with `528768cd`, or were the hosts? The sixth table's run also slowed its two nodes only from 5 s before the close, and the fourth's throughout.
 The two builds must alternate on the same 21 nodes of 8 vCPUs with the same faults, beside generators' machines that do not starve. The round's last 60 s have its whole burst, so the rest is omitted, and all 150,000 pages stay.
+
+## The seventh table: no regression
+
+One run each, of 1,623,758 bids, with the brief's faults. Both had the clients of `c445cae2`. The old nodes had their own test configuration, which claims a proxy, as in the fourth table.
+I rented 21 generators' machines, ran a load of 4 s on all machines at once, and gave back the six whose hosts withheld over 3 vCPUs. No generator then fell behind: their p99 lag was 30 ms. The nodes' machines were not selected.
+
+| Nodes | Lost | Set closed | Result | Workers, µs a verified bid: least, median, most | Median steal, vCPUs |
+|---|---|---|---|---|---|
+| `528768cd` | Unknown | **47.7** | I stopped it at 48 | 102, 117, 217 | 0.8 |
+| `c445cae2`, logging each receipt's path | **24** | 12.3 | **20.4,** 20.5, 21.2 | 106, 127, 213 | 1.3 |
+
+- **The cost of a bid follows the host.** It is taken from 40 to 8 s before the close. The two nodes without steal in both runs took 113 and 115 µs with the old build, and 106 and 118 with the new. The profiles have the same functions on top.
+- **The fault had changed, not the code.** A node that is slow throughout has learned its round trip. One that is slowed in the burst almost stops receiving batches, in both builds:
+
+| Seconds after the close | −6 | −4 | −2 | 0 | 2 | 4 | 6 | 8 | 10 | 12 | 14 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Mbit/s from the median peer to a slowed node, `c445cae2` | 57 | 55 | 28 | 7 | 4 | 4 | 6 | 10 | 19 | 35 | 66 |
+| `528768cd` | 61 | 49 | 25 | 8 | 4 | 4 | 5 | 6 | 10 | 15 | 23 |
+
+I suspected TCP. But `ss` showed congestion windows of over 5 MB and no unsent bytes, and the node had nothing to verify. So the limit was [the replication's own window](replication-by-credit.md).
+With five nodes paused, the quorum needs a slowed one as soon as another lags, and at least three did, by 140,000 to 520,000 proofs at the close. From 2 s before the close until 10 s after it, the nodes decided 10,600 bids a second.
+
+The 24 bids were the ends of two uploads. One went to a slowed node and stayed there. The other, on 1.1 Mbit/s, left a paused node after 0.47 s, and still ended after the close.
