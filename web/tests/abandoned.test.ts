@@ -47,7 +47,7 @@ before(async () => {
       () => false,
     ),
   );
-  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await committee.createRound();
 });
 
 after(async () => {

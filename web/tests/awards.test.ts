@@ -14,6 +14,7 @@ import {
   getCard,
   getRow,
   importKey,
+  interceptRequests,
   launchBrowser,
   openPage,
   unlockKey,
@@ -120,7 +121,7 @@ test("each lane shows its award, or why it was not won", async () => {
 test("a signed notice that passes over the carrier gives evidence that anyone can check", async () => {
   // This browser has stored the correct notice.
   page = await openPage(browser, `${committee.pageUrl}#bid`);
-  await page.route(/\/notice/, async (route) => {
+  await interceptRequests(page, /\/notice/, async (route) => {
     const response = await route.fetch();
     await route.fulfill({ response, body: await denyFirstAward(await response.body()) });
   });

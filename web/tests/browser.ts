@@ -5,7 +5,7 @@ import { readFileSync } from "node:fs";
 import { join } from "node:path";
 
 import axe from "axe-core";
-import { type Browser, type Locator, type Page, chromium } from "playwright-core";
+import { type Browser, type Locator, type Page, type Route, chromium } from "playwright-core";
 
 import { TIMEOUT_MS, waitUntil } from "./committee";
 
@@ -44,6 +44,58 @@ export async function disconnect(page: Page): Promise<void> {
   await page.route("**/v1/**", (route) => route.abort("internetdisconnected"));
 }
 
+/**
+ * Lets `handleRoute` answer the requests that match `pattern`. If it fails, as it does for a reset
+ * connection or a closed page, the request fails too, and the test continues.
+ */
+export async function interceptRequests(
+  page: Page,
+  pattern: string | RegExp,
+  handleRoute: (route: Route) => Promise<void>,
+): Promise<void> {
+  await page.route(pattern, (route) =>
+    handleRoute(route).catch(() => route.abort().catch(() => undefined)),
+  );
+}
+
+export interface DelayedRequests {
+  waitForRequest: () => Promise<void>;
+  release: () => Promise<void>;
+}
+
+/**
+ * Delays the further requests of the loaded `page` that match `pattern`, until they are released.
+ * The page's timeouts do not abort them, so its state does not depend on the duration of the test.
+ */
+export async function delayRequests(page: Page, pattern: RegExp): Promise<DelayedRequests> {
+  const state = await page.evaluateHandle<{ count: number; release: () => void }>(`(() => {
+    const [state, realFetch] = [{ count: 0 }, fetch];
+    let delay = new Promise((resolve) => (state.release = () => resolve((delay = undefined))));
+    window.fetch = async (url, options) => {
+      if (!delay || !${String(pattern)}.test(url)) return realFetch(url, options);
+      state.count++;
+      await delay;
+      return realFetch(url, { ...options, signal: undefined });
+    };
+    return state;
+  })()`);
+  return {
+    waitForRequest: () =>
+      waitUntil(`the page requests ${String(pattern)}`, () =>
+        state.evaluate(({ count }) => count > 0),
+      ),
+    release: () => state.evaluate(({ release }) => release()),
+  };
+}
+
+/** Adds the text of the page to the error of `action` on `locator`. */
+async function reportPageText(locator: Locator, action: Promise<void>): Promise<void> {
+  await action.catch(async (error: unknown) => {
+    const text = await locator.page().evaluate<string>("document.body.innerText").catch(String);
+    throw new Error(`${String(error)}\nThe page shows: ${text.slice(0, 4_000)}`, { cause: error });
+  });
+}
+
 export function getCard(page: Page, name: string): Locator {
   return page.getByRole("region", { name, exact: true });
 }
@@ -58,7 +110,8 @@ function getButton(page: Page, name: string | RegExp): Locator {
 
 /** Waits for the button's last action to end, since it ignores clicks until then. */
 export async function clickButton(page: Page, name: string | RegExp): Promise<void> {
-  await getButton(page, name).and(page.locator(":not([aria-busy])")).click();
+  const button = getButton(page, name).and(page.locator(":not([aria-busy])"));
+  await reportPageText(button, button.click());
 }
 
 /** Waits until the browser has stored a record whose name matches `pattern`. */
@@ -75,7 +128,8 @@ export async function waitForRecord(page: Page, pattern: RegExp): Promise<void> 
 }
 
 export async function waitForText(parent: Page | Locator, text: string | RegExp): Promise<void> {
-  await parent.getByText(text).filter({ visible: true }).first().waitFor();
+  const element = parent.getByText(text).filter({ visible: true }).first();
+  await reportPageText(element, element.waitFor());
 }
 
 /** Waits until the figure with `label` shows `value`. */
@@ -84,7 +138,8 @@ export async function waitForFigure(
   label: string,
   value: string,
 ): Promise<void> {
-  await parent.locator(`dt:text-is("${label}") + dd:text-is("${value}")`).waitFor();
+  const figure = parent.locator(`dt:text-is("${label}") + dd:text-is("${value}")`);
+  await reportPageText(figure, figure.waitFor());
 }
 
 export async function downloadFile(

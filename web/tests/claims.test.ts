@@ -6,7 +6,9 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
+  type DelayedRequests,
   clickButton,
+  delayRequests,
   downloadFile,
   getCard,
   importKey,
@@ -28,25 +30,10 @@ const committee = new Committee();
 let browser: Browser;
 let page: Page;
 let stopExtending: (() => Promise<void>) | undefined;
-let releaseEnding: () => void;
+let endingRequests: DelayedRequests;
 
 function formatRows(price: number): string {
   return LANE_IDS.map((id) => `${id},${price}`).join("\n");
-}
-
-/** Delays the requests that match `pattern`. `isRequested` resolves at the first one. */
-async function delayRequests(
-  viewer: Page,
-  pattern: RegExp,
-): Promise<{ isRequested: Promise<void>; release: () => void }> {
-  const resolvers: (() => void)[] = [];
-  const isRequested = new Promise<void>((resolve) => resolvers.push(resolve));
-  const isReleased = new Promise<void>((resolve) => resolvers.push(resolve));
-  await viewer.route(pattern, (route) => {
-    resolvers[0]?.();
-    return isReleased.then(() => route.continue());
-  });
-  return { isRequested, release: () => resolvers[1]?.() };
 }
 
 before(async () => {
@@ -67,8 +54,7 @@ before(async () => {
   for (const [id, price] of Object.entries({ B: 1200, C: 1300, D: 1300, E: 1300 }))
     await committee.submitPrices(id, formatRows(price));
   await waitForFigure(page, "Accepted", LANE_COUNT.toLocaleString("en-US"));
-  await stopExtending();
-  releaseEnding = (await delayRequests(page, /\/ending/)).release;
+  endingRequests = await delayRequests(page, /\/ending/);
 });
 
 after(async () => {
@@ -78,12 +64,13 @@ after(async () => {
 });
 
 test("the calendar file has the earliest claim deadline of the extended round", async () => {
-  const status = JSON.parse(await committee.run("round status --json")) as { close_time: number };
-  const deadline = new Date(new Date(status.close_time).getTime() + 1_000 * PERIOD_S);
   await waitForText(page, "The round was extended.");
-  const expected = `DTEND:${deadline.toISOString().replace(/[-:]|\.\d+/g, "")}`;
-  // The page may still show an earlier extension.
-  await waitUntil(`the calendar file has ${expected}`, async () => {
+  await stopExtending?.();
+  // The page and the command may still have an earlier extension.
+  await waitUntil("the calendar file has the deadline", async () => {
+    const status = JSON.parse(await committee.run("round status --json")) as { close_time: number };
+    const deadline = new Date(new Date(status.close_time).getTime() + 1_000 * PERIOD_S);
+    const expected = `DTEND:${deadline.toISOString().replace(/[-:]|\.\d+/g, "")}`;
     const { name, content } = await downloadFile(page, "Add the claim deadline to a calendar");
     assert.equal(name, "round-1-claim.ics");
     return content.toString().includes(expected);
@@ -98,7 +85,7 @@ test("an open, unlocked page claims by itself", async () => {
 test("a round whose ending is still loading is not said to be possibly cancelled", async () => {
   await waitForText(page, "The round has ended.");
   assert.doesNotMatch(await page.locator("main").innerText(), /cannot tell/);
-  releaseEnding();
+  await endingRequests.release();
   await committee.run("exchange award --wait 5m");
   await waitForText(page, `You were awarded ${LANE_TEXT}.`);
   await page.context().close();
@@ -120,11 +107,11 @@ test("a notice that is still loading is not said to be unsent, and workers open 
   `);
   const startTime = performance.now();
   await importKey(device, committee.readFile("carrier/secret.key"));
-  await notice.isRequested;
+  await notice.waitForRequest();
   await waitForFigure(device, "Accepted", LANE_COUNT.toLocaleString("en-US"));
   const text = await getCard(device, "Your awards").innerText();
   const jobCount = await device.evaluate<number>("jobCount");
-  notice.release();
+  await notice.release();
   await waitForText(device, `You were awarded ${LANE_TEXT}.`);
   const durations = await device.evaluate<number[]>("longTasks");
   context.diagnostic(

@@ -191,7 +191,17 @@ export class Committee {
     const ids = ["carrier", "B", "C", "D", "E", "F"];
     await Promise.all(ids.map((id) => this.run(`carrier init ${id} --directory ${id}`)));
     await this.run("exchange roster enrol", ...ids.map((id) => `${id}/enrolment.toml`));
-    await this.run(`exchange create ${options} --lanes`, this.writeFile("lanes.csv", laneSheet));
+    this.writeFile("lanes.csv", laneSheet);
+    await this.createRound(options);
+  }
+
+  /**
+   * Creates a round from `lanes.csv`. It has no outage hold unless `options` name one, since a stall
+   * of the machine for 2 s at the close would otherwise hold the result for 10 minutes.
+   */
+  async createRound(options = "--close +1h", ...extraArguments: string[]): Promise<void> {
+    const hold = options.includes("--outage-hold") ? "" : "--outage-hold 0s ";
+    await this.run(`exchange create --lanes lanes.csv ${hold}${options}`, ...extraArguments);
   }
 
   /** Bids with the command, as the carrier in `directory`. `rows` are lines of lane and price. */
@@ -281,6 +291,13 @@ export class Committee {
         (output) => (JSON.parse(output) as { round: number }).round === round,
         () => false,
       ),
+    );
+  }
+
+  /** Runs `command` until it succeeds and prints `text`. */
+  async waitForOutput(command: string, text: string): Promise<void> {
+    await waitUntil(`"${command}" prints "${text}"`, async () =>
+      (await this.run(command).catch(() => "")).includes(text),
     );
   }
 

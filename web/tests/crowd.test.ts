@@ -3,7 +3,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { importKey, launchBrowser, openPage, waitForBid, waitForText } from "./browser";
+import {
+  importKey,
+  interceptRequests,
+  launchBrowser,
+  openPage,
+  waitForBid,
+  waitForText,
+} from "./browser";
 import { Committee, createRosterRows, waitUntil } from "./committee";
 
 const PENDING_NOTICE = "So far only one node has listed your bids";
@@ -25,7 +32,7 @@ test("near the close, a page postpones the comparison of its bids and says so", 
   let isOmitting = true;
   let listCount = 0;
   const page = await openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
-    await page.route(/carriers\/\w+\/submissions/, async (route) => {
+    await interceptRequests(page, /carriers\/\w+\/submissions/, async (route) => {
       const url = new URL(route.request().url());
       // A node answers with an empty list if the request counts every accepted bid.
       if (isOmitting) url.searchParams.set("known_bids", "1");

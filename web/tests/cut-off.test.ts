@@ -8,6 +8,7 @@ import type { Browser, Page } from "playwright-core";
 import {
   disconnect,
   importKey,
+  interceptRequests,
   launchBrowser,
   openPage,
   reviewPrice,
@@ -65,9 +66,7 @@ test("a page learns of a cancellation that its node has missed", async () => {
 
 test("the next round tells the carrier to bid again, and has no link to a result", async () => {
   await committee.waitForRound(2);
-  await committee.run(
-    "exchange create --lanes lanes.csv --close +45s --claim-period 1h --outage-hold 0s",
-  );
+  await committee.createRound("--close +45s --claim-period 1h");
   const stopExtending = committee.keepRoundOpen();
   try {
     await reviewPrice(page, "L1", "1200");
@@ -85,7 +84,7 @@ test("the next round tells the carrier to bid again, and has no link to a result
 test("a round whose ending cannot be loaded is not called complete", async () => {
   const visitor = await openPage(browser, `${committee.pageUrl}#round/1`, async (viewer) => {
     await disconnect(viewer);
-    await viewer.route("**/v1/status", async (route) => {
+    await interceptRequests(viewer, "**/v1/status", async (route) => {
       const response = await route.fetch();
       const json = { ...((await response.json()) as object), ended_rounds: [] };
       await route.fulfill({ response, json });
@@ -119,8 +118,7 @@ test("in the claim period, the search for bids resumes soon after a long failure
   await waitForText(device, "Bids from another device may be missing.");
   // Unlimited doubling would reach intervals of over seven minutes.
   for (let count = 0; count < 12; count++) {
-    await device.clock.fastForward("25:00");
-    await device.waitForResponse(/v1\/status/);
+    await Promise.all([device.waitForResponse(/v1\/status/), device.clock.fastForward("25:00")]);
   }
   await device.clock.setSystemTime(Date.now());
   await device.unroute(recordedBids);
@@ -129,7 +127,7 @@ test("in the claim period, the search for bids resumes soon after a long failure
 });
 
 test("the saved bids open while the only nodes that answer are catching up", async () => {
-  await page.route("**/v1/status*", async (route) => {
+  await interceptRequests(page, "**/v1/status*", async (route) => {
     const response = await route.fetch({ url: route.request().url().split("?")[0] });
     const json = {
       ...((await response.json()) as object),

@@ -7,10 +7,13 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
+  type DelayedRequests,
   clickButton,
+  delayRequests,
   getCard,
   getRow,
   importKey,
+  interceptRequests,
   launchBrowser,
   openPage,
   reviewPrice,
@@ -30,7 +33,7 @@ let browser: Browser;
 let visitor: Page;
 let firstTab: Page;
 let secondDevice: Page;
-let releaseRecords: () => void;
+let recordRequests: DelayedRequests;
 let stopExtending: (() => Promise<void>) | undefined;
 
 async function openCarrierPage(
@@ -42,10 +45,12 @@ async function openCarrierPage(
   return page;
 }
 
-/** Delays the lists of the key's bids until `releaseRecords` is called. */
-async function delayRecords(page: Page): Promise<void> {
-  const isReleased = new Promise<void>((resolve) => (releaseRecords = resolve));
-  await page.route(RECORDED_BIDS, (route) => isReleased.then(() => route.continue()));
+/** Opens the page of carrier `id`, whose lists of bids wait until `recordRequests` are released. */
+async function openPageWithoutRecords(id: string): Promise<Page> {
+  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  recordRequests = await delayRequests(page, RECORDED_BIDS);
+  await importKey(page, committee.readFile(`${id}/secret.key`));
+  return page;
 }
 
 before(async () => {
@@ -65,10 +70,10 @@ after(async () => {
 });
 
 test("typing continues in its input when a bid from another device is found", async () => {
-  const page = await openCarrierPage("D", delayRecords);
+  const page = await openPageWithoutRecords("D");
   const input = page.getByLabel("Price for lane L101");
   await input.pressSequentially("11");
-  releaseRecords();
+  await recordRequests.release();
   await waitForText(getRow(getCard(page, "Prices"), "L100"), "Sent");
   await page.keyboard.type("00");
   assert.equal(await input.inputValue(), "1100");
@@ -88,11 +93,11 @@ test("an open page keeps sending after an outage of more than an hour", async ()
 });
 
 test("a review is sent although another device turns out to have bid on one of its lanes", async () => {
-  secondDevice = await openCarrierPage("B", delayRecords);
+  secondDevice = await openPageWithoutRecords("B");
   for (const id of ["L100", "L101"])
     await secondDevice.getByLabel(`Price for lane ${id}`).fill("1500");
   await clickButton(secondDevice, "Review bids");
-  releaseRecords();
+  await recordRequests.release();
   await waitForText(secondDevice, "Sent with your key from another device: 1 bid");
   await clickButton(secondDevice, "Encrypt and send");
   await waitForBid(secondDevice, "L101", "Accepted");
@@ -102,7 +107,7 @@ test("a review is sent although another device turns out to have bid on one of i
 test("a page that opens, and a check for new bids, find one that the first node omits", async () => {
   let [lyingOrigin, bidCount] = ["", 1];
   const page = await openCarrierPage("D", async (page) => {
-    await page.route(RECORDED_BIDS, async (route) => {
+    await interceptRequests(page, RECORDED_BIDS, async (route) => {
       const url = new URL(route.request().url());
       lyingOrigin ||= url.origin;
       // A node answers with an empty list if the request counts every accepted bid.
@@ -132,7 +137,7 @@ test("a tab shows the bids that another tab has sent for it", async () => {
   await clickButton(secondTab, "Encrypt and send");
   await waitForBid(secondTab, "L100", "Accepted");
   await committee.run("exchange withdraw-lane L102 --round 1 --reason wrong");
-  await delayRecords(secondDevice);
+  recordRequests = await delayRequests(secondDevice, RECORDED_BIDS);
   for (const [id, price] of Object.entries({ B: 1200, C: 1200, D: 1200, E: 1300, F: 1300 }))
     await committee.submitPrices(id, `L103,${price}`);
   await stopExtending?.();
@@ -147,7 +152,7 @@ test("a tab shows the bids that another tab has sent for it", async () => {
 
 test("the page says that it is still looking for bids to claim", async () => {
   await waitForText(secondDevice, SEARCH_NOTICE);
-  releaseRecords();
+  await recordRequests.release();
   await secondDevice.getByText(SEARCH_NOTICE).waitFor({ state: "hidden" });
 });
 

@@ -100,6 +100,7 @@ test("offline, the page does not say that the awards were not posted", async () 
     committee.claimAfterResult(RIVALS.slice(0, 3)),
   ]);
   await waitForText(page, "The exchange has not sent its notices yet.");
+  await waitForRecord(page, /declarations\/totals$/);
   await disconnect(page);
   await clickButton(page, "Check now");
   await waitForText(getCard(page, "Your awards"), "cannot tell whether the awards are posted");
@@ -118,7 +119,7 @@ test("a bid that never arrived is not said to have qualified", async () => {
 
 test("once the next round is open, a link leads to the last one's awards", async () => {
   await page.getByRole("link", { name: "My bids" }).click();
-  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await committee.createRound();
   await waitForText(page, "Bidding is open.");
   await committee.run("exchange award --round 1");
   assert.deepEqual(await findLayoutFaults(page, "next-round"), []);
@@ -159,13 +160,10 @@ test("offline, a cancelled round is not shown as open", async () => {
 test("the terms of a round that was cancelled before its keys are requested once", async () => {
   await committee.waitForRound(3);
   await committee.stopNodes(committee.nodes.slice(3), "SIGKILL");
-  const creation = assert.rejects(
-    committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10m"),
-    { stdout: /cancelled/ },
-  );
-  await waitUntil("the nodes generate keys", async () =>
-    (await committee.run("round status --json")).includes('"key_generation"'),
-  );
+  const creation = assert.rejects(committee.createRound("--close +1h --timeout 10m"), {
+    stdout: /cancelled/,
+  });
+  await committee.waitForOutput("round status --json", '"key_generation"');
   await committee.run("exchange cancel --round 3 --reason", "no keys");
   await creation;
   await committee.waitForRound(4);

@@ -166,7 +166,7 @@ test("an extension and a cancellation reach a page from its one node", async () 
 
 test("a hold reaches an open page", async () => {
   await committee.waitForRound(2);
-  await committee.run(`exchange create --lanes lanes.csv ${SHORT_ROUND} --outage-hold 1h`);
+  await committee.createRound(`${SHORT_ROUND} --outage-hold 1h`);
   const stopExtending = committee.keepRoundOpen();
   await Promise.all(
     RIVALS.map((id, index) => committee.submitPrices(id, `WON,${1200 + 100 * index}`)),

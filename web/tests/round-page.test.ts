@@ -8,10 +8,12 @@ import type { Browser, Page } from "playwright-core";
 
 import {
   clickButton,
+  delayRequests,
   findLayoutFaults,
   getCard,
   getRow,
   importKey,
+  interceptRequests,
   launchBrowser,
   openPage,
   unlockKey,
@@ -42,7 +44,7 @@ let carrier: Page;
 /** Opens the page in a profile in which `modify` changes every node's status. */
 function openModifiedPage(modify: (status: Record<string, unknown>) => void): Promise<Page> {
   return openPage(browser, committee.pageUrl, async (page) => {
-    await page.route("**/v1/status*", async (route) => {
+    await interceptRequests(page, "**/v1/status*", async (route) => {
       const response = await fetch(route.request().url().replace(/\?.*/, ""));
       const status = (await response.json()) as Record<string, unknown>;
       modify(status);
@@ -69,8 +71,8 @@ before(async () => {
   carrier = await openPage(browser, `${committee.pageUrl}#bid`);
   carrier.on("dialog", (dialog) => void dialog.accept());
   await importKey(carrier, committee.readFile("carrier/secret.key"));
-  await carrier.route(/submissions|outcomes/, async (route) => {
-    await route.fetch().catch(() => undefined);
+  await interceptRequests(carrier, /submissions|outcomes/, async (route) => {
+    await route.fetch();
     await route.abort();
   });
   for (const id of ["CHI-DAL", "DAL-CHI"])
@@ -78,9 +80,7 @@ before(async () => {
   await clickButton(carrier, "Review bids");
   await clickButton(carrier, "Encrypt and send");
   await waitForFigure(carrier, "Not yet known", "2");
-  await waitUntil("its bids are counted", async () =>
-    (await committee.run("round status")).includes("10 accepted"),
-  );
+  await committee.waitForOutput("round status", "10 accepted");
   await carrier.goto("about:blank");
   await carrier.unrouteAll({ behavior: "ignoreErrors" });
 });
@@ -136,15 +136,10 @@ test("a hold is named, a new browser shows its bids in it, and the search outlas
   await importKey(laptop, committee.readFile("B/secret.key"));
   await waitForBid(laptop, "CHI-DAL", "Accepted", "1,200.00");
   await laptop.context().close();
-  let releaseResult: (() => void) | undefined;
-  const isReleased = new Promise<void>((resolve) => (releaseResult = resolve));
-  await page.route("**/result/overview*", async (route) => {
-    await isReleased;
-    await route.continue();
-  });
+  const overviewRequests = await delayRequests(page, /result\/overview/);
   await committee.run("exchange release --round 1");
   await waitForText(page, "Loading the result…");
-  releaseResult?.();
+  await overviewRequests.release();
   await waitForFigure(page, "Bids counted", "10");
   await waitForText(page, "The round is complete.");
   await page.getByRole("columnheader", { name: "Awarded" }).waitFor();
@@ -178,6 +173,8 @@ test("the plot follows a tap and a drag", async () => {
   context.setDefaultTimeout(TIMEOUT_MS);
   const phone = await context.newPage();
   await phone.goto(committee.pageUrl);
+  // The counts of awards would replace an open dialog.
+  await waitForFigure(phone, "Unfilled", "345");
   await clickButton(phone, /^CHI-DAL/);
   const plot = phone.getByRole("img", { name: "Supply curve" });
   await plot.tap({ position: { x: 20, y: 100 } });
@@ -209,7 +206,7 @@ test("the latest round is the one whose key generation has stalled", async () =>
 test("a lane's dialog closes when another round replaces its round", async () => {
   await clickButton(page, /^CHI-DAL/);
   await page.getByRole("dialog").waitFor();
-  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await committee.createRound();
   await waitForText(page, "Bidding is open.");
   await waitUntil("the dialog closes", async () => (await page.getByRole("dialog").count()) === 0);
 });
@@ -218,7 +215,7 @@ test("a cancelled round shows the exchange's reason, also while the next one is 
   await committee.run("exchange cancel --round 2 --reason", "<b>Wrong</b> grid");
   await waitForText(page, "The exchange's reason: <b>Wrong</b> grid");
   await committee.waitForRound(3);
-  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await committee.createRound();
   const later = await openPage(browser, `${committee.pageUrl}#round/2`);
   await waitForText(
     later,

@@ -90,6 +90,7 @@ test("saved bids are reviewed before they are sent, also after a reload", async 
   await waitForBid(page, "L7", "Not sent");
   await clickButton(page, "Discard unsent bids");
   await getRow(getCard(page, "Your bids"), "L7").waitFor({ state: "detached" });
+  await committee.waitForEqualBidCounts();
   assert.match(await committee.run("round status"), /\b3 accepted/);
 });
 
@@ -173,7 +174,7 @@ test("no bid of a cancelled round is shown as accepted", async () => {
 
 test("prices that were not sent are named when bidding ends", async () => {
   await committee.waitForRound(2);
-  await committee.run("exchange create --lanes lanes.csv --close +45s --claim-period 1h");
+  await committee.createRound("--close +45s --claim-period 1h");
   const stopExtending = committee.keepRoundOpen();
   try {
     await waitForText(page, "Bidding is open.");

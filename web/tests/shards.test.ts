@@ -6,9 +6,11 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
+  delayRequests,
   getCard,
   getRow,
   importKey,
+  interceptRequests,
   launchBrowser,
   openPage,
   reviewPrice,
@@ -118,7 +120,7 @@ test("after `committee update`, first visits start at both machines", async () =
 test("a page that was sent no placements follows wrong_shard to the same firm", async (context) => {
   const [refusingOrigins, redirectedOrigins] = [new Set<string>(), new Set<string>()];
   const laptop = await openPage(browser, `${committee.pageUrl}#bid`, async (laptop) => {
-    await laptop.route(/carriers\/\w+\/submissions/, async (route) => {
+    await interceptRequests(laptop, /carriers\/\w+\/submissions/, async (route) => {
       const response = await route.fetch();
       if (response.status() === 503 && (await response.text()).includes("wrong_shard"))
         refusingOrigins.add(new URL(route.request().url()).origin);
@@ -144,14 +146,12 @@ test("a page that was sent no placements follows wrong_shard to the same firm", 
 });
 
 test("the page shows and claims its lane's result without the overview", async () => {
-  let releaseOverview: (() => void) | undefined;
-  const isReleased = new Promise<void>((resolve) => (releaseOverview = resolve));
-  await page.route(/result\/overview/, (route) => isReleased.then(() => route.continue()));
+  const overviewRequests = await delayRequests(page, /result\/overview/);
   await stopExtending?.();
   await committee.run("round result --wait 5m");
   await waitForText(page, "has received your claim on 1 lane");
   await waitForText(getRow(getCard(page, "Your awards"), "L0"), /1,?100\.00/);
-  releaseOverview?.();
+  await overviewRequests.release();
 });
 
 test("the award comes from a coordinator", async () => {

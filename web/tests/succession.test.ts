@@ -17,6 +17,7 @@ import {
   unlockKey,
   uploadFile,
   waitForBid,
+  waitForFigure,
   waitForText,
 } from "./browser";
 import { Committee, SHORT_ROUND, reservePorts, waitUntil } from "./committee";
@@ -24,7 +25,6 @@ import { Committee, SHORT_ROUND, reservePorts, waitUntil } from "./committee";
 const LANES = `lane_id,origin,destination,min_price,price_step,demand
 WON,Reno,Boise,1000,10,1
 `;
-const CREATE_ROUND = "exchange create --lanes lanes.csv --close +1h";
 /** The indices of the nodes that run the successors. The last one is a new firm's. */
 const SUCCESSOR = [1, 2, 3, 4];
 
@@ -34,10 +34,6 @@ let page: Page;
 
 async function runJson<Value>(command: string, ...extraArguments: string[]): Promise<Value> {
   return JSON.parse(await committee.run(`--json ${command}`, ...extraArguments)) as Value;
-}
-
-async function waitForOutput(command: string, text: string): Promise<void> {
-  await waitUntil(text, async () => (await committee.run(command).catch(() => "")).includes(text));
 }
 
 async function restartNodes(indices: number[]): Promise<void> {
@@ -65,11 +61,11 @@ async function replaceCommittee(round: number, keyFile: string): Promise<void> {
   const endorsements = SUCCESSOR.map((index) => `${index}.endorsement`).join(" ");
   // A node refuses the approval until it has reached the round.
   for (const index of SUCCESSOR.slice(0, 3))
-    await waitForOutput(
+    await committee.waitForOutput(
       `node approve-successor --config node-${index}.toml --expect ${fingerprint} next.toml ${endorsements}`,
       "approves the successor",
     );
-  await waitForOutput("round status", "start the committee's successor");
+  await committee.waitForOutput("round status", "start the committee's successor");
   await committee.run(`committee update --accept ${fingerprint}`);
   await restartNodes(SUCCESSOR);
 }
@@ -122,6 +118,8 @@ test("a page follows the successor although its own node still runs the old comm
     },
     600_000,
   );
+  // A page that shows no round would follow the successor without a notice.
+  await waitForFigure(visitor, "Bids counted", "5");
   await replaceCommittee(2, "exchange.key");
   try {
     await waitForText(visitor, "The committee has certified a successor");
@@ -133,7 +131,7 @@ test("a page follows the successor although its own node still runs the old comm
 });
 
 test("an open page follows the certified successor, and bids through the surviving nodes", async () => {
-  await committee.run(CREATE_ROUND);
+  await committee.createRound();
   await clickButton(page, "Continue");
   await waitForText(page, "this page reaches 3 of its 4 nodes. A new page exists");
   await unlockKey(page);
@@ -175,7 +173,7 @@ test("another exchange key needs the user's confirmation", async () => {
   await committee.run("exchange cancel --round 2 --reason test");
   await committee.run("exchange key new --key second.key");
   await replaceCommittee(3, "second.key");
-  await committee.run(`${CREATE_ROUND} --key second.key`);
+  await committee.createRound("--close +1h --key second.key");
   const visitor = await openPage(browser, committee.pageUrl);
   await waitForText(visitor, "but from round 3, the exchange's key is");
   assert.equal(await visitor.getByText("Bidding is open.").count(), 0);

@@ -29,7 +29,7 @@ PLAIN,Reno,Tulsa,1000,10,1,`;
 const committee = new Committee();
 let browser: Browser;
 let page: Page;
-let stopExtending: () => Promise<void>;
+let stopExtending: (() => Promise<void>) | undefined;
 
 function uploadPrices(rows: string): Promise<void> {
   const sheet = Buffer.from(`lane_id,capacity,price\n${rows}`);
@@ -49,6 +49,7 @@ before(async () => {
 });
 
 after(async () => {
+  await stopExtending?.();
   committee.stop();
   await browser.close();
 });
@@ -76,7 +77,7 @@ test("the review and the saved bids show each price with its units", async () =>
   await waitForBid(page, "BUSY", "4 x 1,100.00 + 12 x 1,300.00", "Accepted");
   await waitForBid(page, "TYPED", "3 x 1,100.00 + 1 x 1,400.00", "Accepted");
   await waitForBid(page, "PLAIN", "1,100.00", "Accepted");
-  await stopExtending();
+  await stopExtending?.();
 });
 
 test("the page wins the units at or below the clearing price, and can prove that", async () => {

@@ -171,7 +171,7 @@ test("the new page shows the old round's date and result", async () => {
 
 test("the new page wins a lane in a round of its own version", async () => {
   await committee.run("exchange cancel --round 2 --reason", "Upgraded");
-  await committee.run("exchange create --lanes lanes.csv --close +45s --claim-period 20s");
+  await committee.createRound("--close +45s --claim-period 20s");
   await page.goto("about:blank");
   await page.goto(`${committee.pageUrl}#bid/3`);
   await unlockKey(page);

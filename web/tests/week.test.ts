@@ -17,6 +17,7 @@ import {
   downloadFile,
   getCard,
   getRow,
+  interceptRequests,
   launchBrowser,
   openPage,
   reviewPrice,
@@ -94,7 +95,7 @@ function testWhileBidding(name: string, run: () => Promise<void>): void {
 async function signalEntryNode(signal: NodeJS.Signals, send: () => Promise<void>) {
   let entryNode: Committee["nodes"][number] | undefined;
   let fault: Promise<void> | undefined;
-  await carrier.route("**/v1/submissions*", async (route) => {
+  await interceptRequests(carrier, "**/v1/submissions*", async (route) => {
     if (!entryNode) {
       entryNode = committee.nodes.find((node) => route.request().url().startsWith(node.apiUrl));
       if (entryNode && signal === "SIGSTOP") fault = committee.pauseNode(entryNode);
@@ -165,7 +166,7 @@ test("a carrier creates a key, backs it up and enrols", async () => {
   committee.writeFile("carrier/secret.key", keyFile);
 
   committee.writeFile("lanes.csv", LANES);
-  await committee.run(`exchange create --lanes lanes.csv ${SHORT_ROUND} --title`, HOSTILE_TITLE);
+  await committee.createRound(`${SHORT_ROUND} --title`, HOSTILE_TITLE);
   stopExtending = committee.keepRoundOpen();
   await waitForText(getCard(carrier, "Your key"), "Enrolled as MC-<1>");
 });
@@ -368,10 +369,10 @@ test("the public view shows verified results and awards, despite a corrupt first
     body[200] = 99;
     await route.fulfill({ response, body });
   };
-  await visitor.route(/\/result\?/, async (route) => {
+  await interceptRequests(visitor, /\/result\?/, async (route) => {
     if (!corruptAnswer) return (corruptAnswer = sendCorruptAnswer(route));
     // A request that the page sends because the first is slow must not overtake it.
-    await corruptAnswer;
+    await corruptAnswer.catch(() => undefined);
     laterRequestCount++;
     await route.continue();
   });
@@ -380,6 +381,8 @@ test("the public view shows verified results and awards, despite a corrupt first
   assert.ok(laterRequestCount > 0);
 
   const results = getCard(visitor, "Results");
+  // The exchange's awards load after the totals.
+  await waitForText(getRow(results, "CHI-DAL"), "Undisclosed");
   assert.match(
     await getRow(results, "CHI-DAL").innerText(),
     /Cleared\s+1,770\.00\s+6\s+3\s+Undisclosed\s+≥ 1 short/,
@@ -419,7 +422,7 @@ test("exports and receipts equal the command line's, and verify against the arch
 });
 
 test("the page follows the next round to its cancellation, and earlier rounds stay selectable", async () => {
-  await committee.run("exchange create --lanes lanes.csv --close +1h --title", "Week 13");
+  await committee.createRound("--close +1h --title", "Week 13");
   await waitForText(visitor, "Week 13");
   await committee.run("exchange cancel --round 2 --reason storm");
   await waitForText(visitor, "The round was cancelled, and nothing was decrypted.");
