@@ -4,7 +4,17 @@ import { after, before, test } from "node:test";
 
 import type { Browser, Page } from "playwright-core";
 
-import { getCard, getRow, importKey, launchBrowser, openPage, waitForText } from "./browser";
+import {
+  getCard,
+  getRow,
+  importKey,
+  interceptRequests,
+  launchBrowser,
+  openPage,
+  waitForFigure,
+  waitForRecord,
+  waitForText,
+} from "./browser";
 import { Committee, SHORT_ROUND } from "./committee";
 
 /** Carrier B bids the lowest price, and never claims. */
@@ -47,8 +57,16 @@ test("a winner checks the proof of a re-listed lane, and a visitor sees it", asy
   await stopExtending?.();
   await committee.claimAfterResult(["carrier", "C", "D", "E"]);
   await committee.run("exchange award --wait 5m --relist SHORT");
-  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  let releaseOverview: (() => void) | undefined;
+  const isReleased = new Promise<void>((resolve) => (releaseOverview = resolve));
+  const page = await openPage(browser, `${committee.pageUrl}#bid`, (page) =>
+    interceptRequests(page, /result\/overview/, (route) => isReleased.then(() => route.continue())),
+  );
   await importKey(page, committee.readFile("carrier/secret.key"));
+  // The result arrives after the notice, as it does in a large round.
+  await waitForRecord(page, /notice$/);
+  await waitForFigure(page, "Accepted", "2");
+  releaseOverview?.();
   const card = getCard(page, "Your awards");
   await waitForText(getRow(card, "SHORT"), "The exchange has proved that too few");
   await waitForText(getRow(card, "WRONG"), "The exchange withdrew this lane.");

@@ -27,6 +27,8 @@ PAUSED,Reno,Ogden,1000,10,1
 `;
 /** Three bidders declare and three do not, so the count of awards needs the exchange's proof. */
 const RIVALS = ["B", "C", "D", "E", "F"];
+/** After this time, a slow node or a slow start of a round makes a page ask further nodes by design. */
+const SURVEY_DELAY_MS = 6_000;
 const FALSE_ALARM = /nodes answer|No node|reaches fewer|\b0 of 7|No node sent/;
 
 const committee = new Committee();
@@ -38,8 +40,6 @@ const uploads: string[] = [];
 const queries: string[] = [];
 /** The node of each request of `carrier` for the public awards. */
 const awardRequests: string[] = [];
-/** The nodes that `visitor` has asked for their status. */
-const polledOrigins = new Set<string>();
 
 /** Records every text that `page` shows from now on, and returns the function that lists them. */
 async function recordTexts(page: Page): Promise<() => Promise<string[]>> {
@@ -137,10 +137,11 @@ test("a bid whose entry node is paused is uploaded to another node", async () =>
 });
 
 test("an extension and a cancellation reach a page from its one node", async () => {
+  const [polledOrigins, surveyTime] = [new Set<string>(), performance.now() + SURVEY_DELAY_MS];
   visitor = await openPage(browser, committee.pageUrl, (page) => {
     page.on("request", (request) => {
       const { origin, pathname } = new URL(request.url());
-      if (pathname === "/v1/status") polledOrigins.add(origin);
+      if (pathname === "/v1/status" && performance.now() < surveyTime) polledOrigins.add(origin);
     });
   });
   await waitForFigure(visitor, "Bids accepted", "3");

@@ -366,6 +366,9 @@ export class Session extends Observable {
       await this.#openLanes();
       if (awards.isAwaitingNotice) await this.#waitForNotice(`${prefix}/notice`);
       await this.#openLanes();
+      // A lane has no outcome without the result, whose download can take longer.
+      await round.loadDocument("overview");
+      this.refresh();
       // The round's own copy is dropped if a proof in it is false, but a dispute needs that copy.
       if (this.outcomes.some((outcome) => outcome.needsOpenings))
         await round.loadCopy("awards", (bytes) => awards.addOpenings(round.core, bytes));
