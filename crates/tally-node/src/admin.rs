@@ -74,7 +74,9 @@ pub struct AdminStatus {
     pub node: NodeStatus,
     /// What only the operator sees.
     pub disk: DiskStatus,
-    /// All of the firm's machines on its coordinator, and only this one elsewhere.
+    /// All of the firm's machines on its coordinator, and only this one elsewhere. A node of 0.4.0, which
+    /// `node check` can meet during an upgrade, reports none.
+    #[serde(default)]
     pub machines: Vec<MachineReport>,
     /// On a further machine, whether it is connected to its coordinator.
     pub is_coordinator_connected: Option<bool>,
