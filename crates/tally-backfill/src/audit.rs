@@ -6,23 +6,14 @@ use std::io::{self, Read};
 
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
-use tally_protocol::encoding::hash;
-use tally_protocol::{Digest, RoundId};
+use tally_protocol::RoundId;
 use tally_replica::ArchivePlan;
 
 use crate::client::Client;
-use crate::inspection::get_shard_count;
+use crate::inspection::{get_shard_count, hash_plan};
 use crate::protocol::ArchiveState;
 use crate::reports::Reports;
 use crate::{ArchiveChunks, ControlArchive, Mailbox, Store};
-
-/// Returns the `content` and `shares` of [`ArchiveState::Complete`].
-pub(crate) fn hash_plan(plan: &ArchivePlan) -> [Digest; 2] {
-    [
-        plan.hash_content(),
-        hash("tally v5 archive shares", &plan.shares),
-    ]
-}
 
 struct ChunkReader<'a> {
     chunks: ArchiveChunks,

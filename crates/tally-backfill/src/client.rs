@@ -18,7 +18,6 @@ use tally_replica::Resolver;
 use crate::attempts::{Offers, Part};
 use crate::mailbox::Exchange;
 use crate::protocol::{Query, Reply, Request};
-use crate::reports::Reports;
 use crate::{Inventory, Mailbox, Store};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -181,39 +180,5 @@ impl<S: Store> Client<S> {
             return false;
         }
         attempts.record_failure(round, part, offers, self.get_time())
-    }
-
-    /// Makes one attempt at `part`, which `holders` offer. `restore` returns whether it has changed the
-    /// round's files.
-    pub async fn attempt_part(
-        &self,
-        round: RoundId,
-        part: Part,
-        (reports, holders): (&Reports, NodeSet),
-        restore: impl AsyncFnOnce() -> Result<bool>,
-    ) {
-        let (inventory, name) = (&self.inventory, part.name());
-        let is_missing =
-            || (inventory.get_round_state(round)).is_some_and(|state| state.is_missing(part));
-        let offers = Offers {
-            holder_count: holders.len(),
-            has_quorum: reports.has_quorum,
-            has_absent_source: is_missing() && reports.by_peer.len() < self.peers.len(),
-        };
-        let restore_and_inspect = async || {
-            let has_changed = restore().await.unwrap_or_else(|error| {
-                tracing::warn!(%round, error = format!("{error:#}"), "cannot restore a round's {name}");
-                true
-            });
-            has_changed && !inventory.update_state(round).is_unconfirmed(part)
-        };
-        if self
-            .run_attempt((round, part), offers, restore_and_inspect)
-            .await
-            && is_missing()
-        {
-            inventory.has_lost_part.store(true, Ordering::Relaxed);
-            tracing::error!(%round, "no peer supplies the {name} of an ended round");
-        }
     }
 }

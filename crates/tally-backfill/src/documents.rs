@@ -1,4 +1,4 @@
-//! Restores the checkpoint, manifest, result, claims and ending of a round without its archive.
+//! Restores the checkpoint, manifest, result, declarations and ending of a round without its archive.
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{Certificate, Checkpoint, NodeId, RoundId, Timestamp, VerifiedRound};
@@ -70,7 +70,7 @@ impl<S: Store> Client<S> {
         let round = self.verify_manifest_and_result(id, plan)?;
         ensure!(
             plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
-            "the plan has claims that its checkpoint does not certify"
+            "the plan has version 1 claims that its checkpoint does not certify"
         );
         Ok(())
     }

@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tally_protocol::{Format, RoundId, Timestamp};
+use tally_protocol::encoding::hash;
+use tally_protocol::{Digest, Format, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, OutcomeMerger};
 
 use crate::Inventory;
 use crate::PlanScope;
 use crate::attempts::Part;
-use crate::audit::hash_plan;
 use crate::protocol::{AbandonedDocuments, ArchiveState, RoundSummary};
 use crate::{RoundFiles, Store};
 
@@ -40,6 +40,14 @@ pub(crate) struct RoundState {
 
 pub(crate) fn get_shard_count(plan: &ArchivePlan) -> u8 {
     (plan.round.as_ref()).map_or(1, |round| round.manifest.shard_count.get())
+}
+
+/// Returns the `content` and `shares` of [`ArchiveState::Complete`].
+pub(crate) fn hash_plan(plan: &ArchivePlan) -> [Digest; 2] {
+    [
+        plan.hash_content(),
+        hash("tally v5 archive shares", &plan.shares),
+    ]
 }
 
 impl RoundState {

@@ -31,7 +31,7 @@ mod store;
 pub use self::inventory::Inventory;
 pub use self::mailbox::Mailbox;
 pub use self::passes::Backfill;
-pub use self::restore::get_max_plan_size;
+pub use self::restore::compute_max_plan_size;
 pub use self::server::Server;
 pub use self::shards::{ArchiveChunks, ControlArchive, ShardState, ShardUpdate};
 pub use self::store::{

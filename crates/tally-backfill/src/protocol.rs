@@ -110,7 +110,7 @@ pub struct RoundSummary {
     /// Present if the node has the round's checkpoint.
     pub end_time: Option<Timestamp>,
     pub is_exported: bool,
-    /// Whether it has the checkpoint, and the result and claims that this certifies.
+    /// Whether it has the checkpoint, and the result and declarations that this certifies.
     pub has_documents: bool,
     /// A round that was cancelled before its keys has no manifest.
     pub has_manifest: bool,

@@ -1,10 +1,13 @@
-//! Asks the peers what they have of a round.
+//! Asks the peers what they have of a round, and attempts a part with what they offer.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
+use anyhow::Result;
 use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
 
 use crate::Store;
+use crate::attempts::{Offers, Part};
 use crate::client::{Client, STATE_TIMEOUT};
 use crate::protocol::{Query, Reply, Report, RoundSummary};
 
@@ -79,6 +82,40 @@ impl<S: Store> Client<S> {
             has_quorum: self.is_quorum(by_peer.len()),
             end_time: median.map_or(latest_end_time, |time| latest_end_time.min(*time)),
             by_peer,
+        }
+    }
+
+    /// Makes one attempt at `part`, which `holders` offer. `restore` returns whether it has changed the
+    /// round's files.
+    pub async fn attempt_part(
+        &self,
+        round: RoundId,
+        part: Part,
+        (reports, holders): (&Reports, NodeSet),
+        restore: impl AsyncFnOnce() -> Result<bool>,
+    ) {
+        let (inventory, name) = (&self.inventory, part.name());
+        let is_missing =
+            || (inventory.get_round_state(round)).is_some_and(|state| state.is_missing(part));
+        let offers = Offers {
+            holder_count: holders.len(),
+            has_quorum: reports.has_quorum,
+            has_absent_source: is_missing() && reports.by_peer.len() < self.peers.len(),
+        };
+        let restore_and_inspect = async || {
+            let has_changed = restore().await.unwrap_or_else(|error| {
+                tracing::warn!(%round, error = format!("{error:#}"), "cannot restore a round's {name}");
+                true
+            });
+            has_changed && !inventory.update_state(round).is_unconfirmed(part)
+        };
+        if self
+            .run_attempt((round, part), offers, restore_and_inspect)
+            .await
+            && is_missing()
+        {
+            inventory.has_lost_part.store(true, Ordering::Relaxed);
+            tracing::error!(%round, "no peer supplies the {name} of an ended round");
         }
     }
 }

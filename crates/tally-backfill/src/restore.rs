@@ -25,7 +25,7 @@ const MAX_PLAN_SIZE: usize = 256 << 20;
 const MAX_PLAN_SIZE_PER_BID: usize = 128;
 
 /// Returns the largest size of the plan that starts with `prefix`, from its certified number of bids.
-pub fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
+pub fn compute_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
     type Ids = Vec<BatchId>;
     let (round, _, _, _, result): (
         Option<CertifiedRound>,
@@ -161,7 +161,7 @@ impl<S: Store> Client<S> {
             let is_control_plan = !plan.records.is_empty() && plan.shard.is_none();
             ensure!(is_control_plan, "the plan has no records, or is a shard's");
             ensure!(
-                shard_count == 1 || plan.bids.is_empty() && plan.claim_batches.is_empty(),
+                shard_count == 1 || plan.bids.is_empty() && plan.declaration_batches.is_empty(),
                 "the plan has submissions, although its round has {shard_count} shards"
             );
             if shard_count > 1
@@ -248,7 +248,7 @@ impl<S: Store> Client<S> {
             if part.len() < REPLY_SIZE {
                 return Ok(bytes);
             } else if max_size == MAX_PLAN_SIZE && bytes.len() >= max_size {
-                max_size = get_max_plan_size(&self.inventory.storage.get_chain(), &bytes)?;
+                max_size = compute_max_plan_size(&self.inventory.storage.get_chain(), &bytes)?;
             }
         }
         bail!("the plan has more than {max_size} bytes")
@@ -267,7 +267,7 @@ impl<S: Store> Client<S> {
         missing.retain(|id| stored.read_batch(id).is_none());
         // The plan is not audited yet, so it must not be able to fill the disk.
         let (mut byte_count, max_byte_count) =
-            (0, self.inventory.storage.get_data_available_bytes()? / 2);
+            (0, self.inventory.storage.measure_available_bytes()? / 2);
         for peer in sources {
             while !missing.is_empty() {
                 let ids: Vec<_> = missing

@@ -153,7 +153,7 @@ pub trait Store: Send + Sync + 'static {
     /// Starts to add batches to the ended `round`.
     fn start_restoration(&self, round: RoundId) -> Result<impl Restoration>;
     /// Returns the free space for batches.
-    fn get_data_available_bytes(&self) -> Result<u64>;
+    fn measure_available_bytes(&self) -> Result<u64>;
     /// Returns the final number of blocks with outcomes in `round`, if this node knows it.
     fn read_block_count(&self, round: RoundId) -> Result<Option<u32>>;
     /// Stores that number.

@@ -12,6 +12,7 @@ mod exchange;
 mod exchange_key;
 mod exit;
 mod files;
+mod input_errors;
 mod lane_errors;
 mod network;
 #[cfg(feature = "node")]

@@ -10,8 +10,8 @@ use serde::Serialize;
 use tally_protocol::{Lane, Manifest, NodeId};
 
 use crate::exit::ExitStatus;
+use crate::input_errors::InputErrors;
 use crate::lane_errors::LaneErrors;
-use crate::sheets::InputErrors;
 
 /// Prints in the format that the user chose.
 #[derive(Clone, Copy, Debug)]

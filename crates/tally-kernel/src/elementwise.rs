@@ -1,9 +1,9 @@
 //! Operations that compute each output point independently, with one in each lane.
 
-use crate::cpu::{Cpu, MAX_LANE_COUNT, Mask};
+use crate::cpu::{Cpu, LANES, MAX_LANE_COUNT, Mask};
 use crate::curve::Extended;
 use crate::rows::{
-    AFFINE_IDENTITY, EXTENDED_IDENTITY, LANES, Rows, list_blocks, load_affine, load_extended,
+    AFFINE_IDENTITY, EXTENDED_IDENTITY, Rows, list_blocks, load_affine, load_extended,
     store_completed, store_extended,
 };
 

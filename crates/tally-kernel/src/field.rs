@@ -10,8 +10,7 @@
 
 use std::ops::{Add, Mul, Neg, Sub};
 
-use crate::cpu::{Cpu, Limbs, MAX_LANE_COUNT, Mask, Row, Vector, map_limbs, radix51};
-use crate::rows::LANES;
+use crate::cpu::{Cpu, LANES, Limbs, MAX_LANE_COUNT, Mask, Row, Vector, map_limbs, radix51};
 
 /// The limbs of one element in radix 2^51.
 pub(crate) type Constant = [u64; 5];

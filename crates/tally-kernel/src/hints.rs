@@ -10,12 +10,12 @@
 //! and only that decoding calls an encoding invalid.
 
 use crate::PointBytes;
-use crate::cpu::{Cpu, Indices, MAX_LANE_COUNT, Mask, Row};
+use crate::cpu::{Cpu, Indices, LANES, MAX_LANE_COUNT, Mask, Row};
 use crate::encoding::{INVERSE_SQRT_A_MINUS_D, decompress_selected, parse_encodings};
 use crate::field::{Field, ONE, ZERO};
 use crate::power::invert_all;
 use crate::rows::{
-    AFFINE_IDENTITY, AffineRow, LANES, Rows, list_blocks, read_words, store_affine, write_words,
+    AFFINE_IDENTITY, AffineRow, Rows, list_blocks, read_words, store_affine, write_words,
 };
 
 /// The number of consecutive encodings that share a [`Hint`].

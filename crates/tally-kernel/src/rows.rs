@@ -18,9 +18,6 @@ pub(crate) const AFFINE_IDENTITY: AffineRow = Row([[0; 4], [1, 0, 0, 0]]);
 pub(crate) const EXTENDED_IDENTITY: ExtendedRow =
     Row([[0; 4], [1, 0, 0, 0], [1, 0, 0, 0], [0; 4], [0; 4]]);
 
-/// Row `i` for lane `i`.
-pub(crate) const LANES: Indices = [0, 1, 2, 3, 4, 5, 6, 7];
-
 /// Splits a little-endian integer of `8·N` bytes into words.
 #[inline(always)]
 pub(crate) fn read_words<const N: usize>(bytes: &[u8]) -> [u64; N] {

@@ -11,14 +11,14 @@
 use curve25519_dalek::Scalar;
 
 use crate::backend::dispatch;
-use crate::cpu::{Cpu, Indices, Limbs, MAX_LANE_COUNT, Row, Simd, Vector};
+use crate::cpu::{Cpu, Indices, LANES, Limbs, MAX_LANE_COUNT, Row, Simd, Vector};
 use crate::curve::{Addend, CURVE_D, Extended};
 use crate::encoding::INVERSE_SQRT_A_MINUS_D;
 use crate::field::{Constant, Field, ONE, SQRT_MINUS_ONE, ZERO};
 use crate::power::{invert_all, invert_with_buffer};
 use crate::rows::{
-    EXTENDED_IDENTITY, LANES, Rows, list_blocks, load_affine, load_extended, read_words,
-    store_extended, write_words,
+    EXTENDED_IDENTITY, Rows, list_blocks, load_affine, load_extended, read_words, store_extended,
+    write_words,
 };
 use crate::{PointBytes, Points};
 

@@ -237,11 +237,11 @@ fn start_final_plan(
     let (Some(read_claims), Some(result)) = (shard.get_claim_reader(), plan.result.clone()) else {
         return false;
     };
-    let (plan, claim_batches) = (plan.clone(), shard.list_accepted_batches(ItemKind::Claim));
+    let (plan, declaration_batches) = (plan.clone(), shard.list_accepted_batches(ItemKind::Claim));
     let round = round.clone();
     context.run_job("plan_archive", move |source, _| {
         let mut plan = ArchivePlan {
-            claim_batches,
+            declaration_batches,
             ..ArchivePlan::clone(&plan)
         };
         match read_claims(source) {

@@ -18,9 +18,10 @@ use super::session::{Carrier, DefaultRound, Options, Session};
 use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
+use crate::input_errors::InputErrors;
 use crate::lane_errors::{LaneError, LaneErrors};
 use crate::output::Output;
-use crate::sheets::{InputErrors, confirm_warnings, print_warnings};
+use crate::sheets::{confirm_warnings, print_warnings};
 
 /// Download the round's lanes as a sheet with an empty price column
 #[derive(clap::Args)]

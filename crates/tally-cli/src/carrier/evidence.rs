@@ -20,9 +20,9 @@ use super::ending::{describe_kind, fetch_ending};
 use crate::archive::audit_file;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
+use crate::input_errors::InputErrors;
 use crate::network::block_on;
 use crate::output::{Output, format_table};
-use crate::sheets::InputErrors;
 
 pub fn verify_dispute(
     committee: &Committee,

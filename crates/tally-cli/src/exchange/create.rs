@@ -22,10 +22,11 @@ use tally_sheets::{
 use super::proposal::{Decision, ProposalArguments, Proposer};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
+use crate::input_errors::InputErrors;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_lane_table};
 use crate::round::{describe_phase, is_cancelled};
-use crate::sheets::{InputErrors, print_warnings};
+use crate::sheets::print_warnings;
 use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.
@@ -106,6 +107,19 @@ pub struct Arguments {
     shards: Option<NonZeroU8>,
     #[command(flatten)]
     proposal: ProposalArguments,
+}
+
+/// Returns `requested_count`, or the default for `machine_count` machines a firm. One log sustains more than one
+/// machine verifies, and every further log has a fixed cost.
+fn choose_shard_count(
+    requested_count: Option<NonZeroU8>,
+    carrier_count: usize,
+    machine_count: NonZeroU8,
+) -> NonZeroU8 {
+    requested_count.unwrap_or(match carrier_count {
+        ..=MAX_UNSHARDED_CARRIERS => NonZeroU8::MIN,
+        _ => machine_count,
+    })
 }
 
 fn parse_award_rule(text: &str) -> Result<AwardRule, &'static str> {
@@ -340,7 +354,11 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             status = client.get_current_round().await.unwrap_or(status);
         }
         let round = status.round;
-        if manifest.shard_count.get() > 1 || manifest.carriers.len() > MAX_UNSHARDED_CARRIERS {
+        let choose_count = |machine_count| {
+            choose_shard_count(arguments.shards, manifest.carriers.len(), machine_count)
+        };
+        // Only a round that can have several shards depends on the placements.
+        if choose_count(NonZeroU8::MAX).get() > 1 {
             let placements = client.download_placements().await?;
             let machine_count = placements.count_machines(client.committee());
             if machine_count.get() > 1 && placements != Placements::from_hints(client.committee()) {
@@ -350,8 +368,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                      the page again.",
                 );
             }
-            // One log sustains more than one machine verifies, and every further log has a fixed cost.
-            manifest.shard_count = arguments.shards.unwrap_or(machine_count);
+            manifest.shard_count = choose_count(machine_count);
             value["shard_count"] = json!(manifest.shard_count);
             terms = format_terms(&manifest, manifest.close_time, suspended_count);
         }
@@ -434,4 +451,29 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         });
         Ok(report.exit_status())
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn choose_counts(requested_count: Option<NonZeroU8>, machine_count: u8) -> [u8; 4] {
+        let machine_count = NonZeroU8::new(machine_count).unwrap();
+        [5, 100_000, 100_001, 500_000].map(|carrier_count| {
+            choose_shard_count(requested_count, carrier_count, machine_count).get()
+        })
+    }
+
+    #[test]
+    fn default_shard_count_follows_the_roster_and_the_machines() {
+        assert_eq!(choose_counts(None, 1), [1, 1, 1, 1]);
+        assert_eq!(choose_counts(None, 3), [1, 1, 3, 3]);
+    }
+
+    #[test]
+    fn requested_shard_count_overrides_the_default() {
+        for count in [1, 4] {
+            assert_eq!(choose_counts(NonZeroU8::new(count), 3), [count; 4]);
+        }
+    }
 }

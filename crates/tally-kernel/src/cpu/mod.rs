@@ -83,6 +83,9 @@ pub(crate) type Mask = u8;
 /// The row index of each lane. Entries past the last lane are ignored.
 pub(crate) type Indices = [usize; MAX_LANE_COUNT];
 
+/// Row `i` for lane `i`.
+pub(crate) const LANES: Indices = [0, 1, 2, 3, 4, 5, 6, 7];
+
 /// The data of one lane in memory: `N` groups of four words.
 #[derive(Clone, Copy)]
 #[repr(align(32))]

@@ -13,10 +13,10 @@ use std::cell::RefCell;
 use self::buckets::sum_windows;
 use self::schedule::{MAX_TERM_COUNT, MAX_WIDTH, Pass, Schedule};
 use crate::PublicScalar;
-use crate::cpu::Cpu;
+use crate::cpu::{Cpu, LANES};
 use crate::curve::Extended;
 use crate::rows::{
-    AddendRow, AffineRow, EXTENDED_IDENTITY, ExtendedRow, LANES, Rows, append_addends, list_blocks,
+    AddendRow, AffineRow, EXTENDED_IDENTITY, ExtendedRow, Rows, append_addends, list_blocks,
     load_extended, store_extended,
 };
 

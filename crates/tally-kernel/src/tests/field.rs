@@ -3,10 +3,10 @@
 use num_bigint::BigUint;
 use proptest::prelude::*;
 
-use crate::cpu::{Cpu, Limbs, MAX_LANE_COUNT, Row, Vector};
+use crate::cpu::{Cpu, LANES, Limbs, MAX_LANE_COUNT, Row, Vector};
 use crate::field::{Field, SQRT_MINUS_ONE, Unreduced, ZERO};
 use crate::power::{invert_all, raise_to_p58};
-use crate::rows::{LANES, write_words};
+use crate::rows::write_words;
 
 /// The limbs of each lane.
 type Lanes = Vec<Vec<u64>>;

@@ -5,10 +5,10 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
-use crate::cpu::{Portable, Simd, map_limbs};
+use crate::cpu::{LANES, Portable, Simd, map_limbs};
 use crate::curve::Extended;
 use crate::field::{Field, ONE, SQRT_MINUS_ONE, Unreduced};
-use crate::rows::{EXTENDED_IDENTITY, LANES, Rows, store_extended};
+use crate::rows::{EXTENDED_IDENTITY, Rows, store_extended};
 use crate::{Backend, PointBatch, PublicScalar, Terms};
 
 /// Returns eight representations of `point`: its four torsion representatives, each with two values

@@ -40,7 +40,7 @@ pub(super) struct PlanPage(Vec<AcceptedItems>);
 impl ShardArchive {
     /// Returns the page that starts at index `start` of the bids, which the claims follow if `has_claims`.
     pub fn get_page(&self, start: u32, has_claims: bool) -> Option<PlanPage> {
-        let claims = self.plan.claim_batches.iter().filter(|_| has_claims);
+        let claims = self.plan.declaration_batches.iter().filter(|_| has_claims);
         let batches = self.plan.bids.iter().chain(claims).skip(start as usize);
         (self.is_final || !has_claims)
             .then(|| PlanPage(batches.take(PAGE_LENGTH).cloned().collect()))
@@ -78,7 +78,7 @@ impl Api {
                 // The roster and the result would take most of the memory.
                 plan: Arc::new(ArchivePlan {
                     bids: stored.plan.bids,
-                    claim_batches: stored.plan.claim_batches,
+                    declaration_batches: stored.plan.declaration_batches,
                     ..ArchivePlan::default()
                 }),
                 is_final: true,
@@ -111,7 +111,7 @@ impl Api {
             }
         }
         let mut plan = ArchivePlan::default();
-        (plan.bids, plan.claim_batches) =
+        (plan.bids, plan.declaration_batches) =
             (items.into_iter()).partition(|(id, _)| id.kind == Some(ItemKind::Bid));
         Ok(Arc::new(plan))
     }
@@ -129,7 +129,7 @@ impl Api {
         let plans = try_join_all((0..round.manifest.shard_count.get()).map(fetch_plan)).await?;
         Ok(run_blocking(move || {
             let shards = (0..).map(ShardIndex).zip(&plans).flat_map(|(shard, plan)| {
-                (plan.bids.iter().chain(&plan.claim_batches)).map(move |(id, _)| (*id, shard))
+                (plan.bids.iter().chain(&plan.declaration_batches)).map(move |(id, _)| (*id, shard))
             });
             Source {
                 shards: Arc::new(shards.collect()),

@@ -54,6 +54,14 @@ fn open_inventory(root: &Path, committee: &Committee, identity: &SigningKey) -> 
     ))
 }
 
+/// Opens the fixture of 0.3.0 and an empty node with its identity, both below `root`.
+fn open_source_and_empty_target(root: &Path) -> (Arc<Inventory>, Arc<Inventory>) {
+    let source = open_fixture("0.3.0", &root.join("source"));
+    source.inspect_round(ROUND);
+    let target = open_inventory(root, &source.committee, source.identity.as_ref().unwrap());
+    (source, target)
+}
+
 /// Opens a copy at `root` of the fixture of `version`.
 fn open_fixture(version: &str, root: &Path) -> Arc<Inventory> {
     copy_directory(
@@ -196,7 +204,7 @@ fn plans_that_fail_the_audit_and_forged_batches_are_discarded() {
             }
             match counter.fetch_add(1, Ordering::Relaxed) {
                 0 => _ = plan.bids.pop(),
-                1 => plan.claim_batches.clear(),
+                1 => plan.declaration_batches.clear(),
                 _ => {}
             }
             *bytes = encode(&(plan, checkpoint));
@@ -367,13 +375,7 @@ fn notices_that_were_not_published_are_written_again() {
 #[test]
 fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired() {
     let directory = tempfile::tempdir().unwrap();
-    let source = open_fixture("0.3.0", &directory.path().join("source"));
-    source.inspect_round(ROUND);
-    let target = open_inventory(
-        directory.path(),
-        &source.committee,
-        &source.identity.clone().unwrap(),
-    );
+    let (source, target) = open_source_and_empty_target(directory.path());
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let observed = target.clone();
@@ -394,13 +396,7 @@ fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired(
 #[test]
 fn awards_of_a_round_that_ended_after_the_last_pass_are_pending() {
     let directory = tempfile::tempdir().unwrap();
-    let source = open_fixture("0.3.0", &directory.path().join("source"));
-    source.inspect_round(ROUND);
-    let target = open_inventory(
-        directory.path(),
-        &source.committee,
-        &source.identity.clone().unwrap(),
-    );
+    let (source, target) = open_source_and_empty_target(directory.path());
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
     let _backfill = start_backfill(source, &target, move |reply| {
@@ -426,8 +422,9 @@ fn plan_limit_grows_only_with_the_certified_bids() {
         .read_final_plan(ROUND, PlanScope::Whole)
         .unwrap()
         .unwrap();
-    let get_limit =
-        |plan: &ArchivePlan| tally_backfill::get_max_plan_size(&source.committee, &encode(plan));
+    let get_limit = |plan: &ArchivePlan| {
+        tally_backfill::compute_max_plan_size(&source.committee, &encode(plan))
+    };
     assert!(get_limit(&plan).unwrap() > 256 << 20);
     Arc::make_mut(plan.result.as_mut().unwrap()).lanes[0]
         .bids
@@ -499,13 +496,7 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
 #[test]
 fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
     let directory = tempfile::tempdir().unwrap();
-    let source = open_fixture("0.3.0", &directory.path().join("source"));
-    source.inspect_round(ROUND);
-    let target = open_inventory(
-        directory.path(),
-        &source.committee,
-        &source.identity.clone().unwrap(),
-    );
+    let (source, target) = open_source_and_empty_target(directory.path());
     let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let round_trip = Duration::from_secs(8);

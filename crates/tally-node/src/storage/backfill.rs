@@ -42,7 +42,7 @@ impl Store for Storage {
         fn open_ended_round(&self, round: RoundId, scope: PlanScope) -> Result<Option<EndedRound>>;
         fn read_log_state(&self, ended: &EndedRound) -> Result<StoredState>;
         fn start_restoration(&self, round: RoundId) -> Result<impl Restoration>;
-        fn get_data_available_bytes(&self) -> Result<u64>;
+        fn measure_available_bytes(&self) -> Result<u64>;
         fn read_block_count(&self, round: RoundId) -> Result<Option<u32>>;
         fn store_block_count(&self, round: RoundId, block_count: u32) -> Result<()>;
         fn read_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>>;

@@ -175,7 +175,7 @@ impl Storage {
         )
     }
 
-    pub fn get_data_available_bytes(&self) -> Result<u64> {
+    pub fn measure_available_bytes(&self) -> Result<u64> {
         get_available_bytes(&self.data_rounds.directory)
     }
 

@@ -21,7 +21,7 @@ enum StoredDeclarations {
 impl BorshSerialize for ArchivePlan {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.round, &self.records, &self.bids, &self.shares).serialize(writer)?;
-        (&self.result, &self.claim_batches, &self.claims).serialize(writer)?;
+        (&self.result, &self.declaration_batches, &self.claims).serialize(writer)?;
         if self.can_have_declarations() {
             let stored = match self.declarations.clone() {
                 None => StoredDeclarations::Absent,
@@ -45,7 +45,7 @@ impl BorshDeserialize for ArchivePlan {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut plan = Self::default();
         (plan.round, plan.records, plan.bids, plan.shares) = <_>::deserialize_reader(reader)?;
-        (plan.result, plan.claim_batches, plan.claims) = <_>::deserialize_reader(reader)?;
+        (plan.result, plan.declaration_batches, plan.claims) = <_>::deserialize_reader(reader)?;
         if plan.can_have_declarations() {
             plan.declarations = match StoredDeclarations::deserialize_reader(reader)? {
                 StoredDeclarations::Absent => None,

@@ -61,8 +61,8 @@ pub struct ArchivePlan {
     pub shares: Vec<BatchId>,
     /// The result, unless the round was cancelled.
     pub result: Option<Arc<PublishedResult>>,
-    /// The batches with accepted claims.
-    pub claim_batches: Vec<AcceptedItems>,
+    /// The batches with accepted declarations, or in a version 1 round with accepted claims.
+    pub declaration_batches: Vec<AcceptedItems>,
     /// The accepted claims of a version 1 round, in ascending order.
     pub claims: Vec<Claim>,
     /// The accepted declarations of a later round, once its claim period is over. The plan of a
@@ -116,7 +116,7 @@ impl ArchivePlan {
     }
 
     fn get_clearing_steps(&self) -> Option<Entry> {
-        let has_declarations = self.declarations.is_some() && !self.claim_batches.is_empty();
+        let has_declarations = self.declarations.is_some() && !self.declaration_batches.is_empty();
         let lanes = &self.result.as_ref().filter(|_| has_declarations)?.lanes;
         Some(Entry::ClearingSteps(
             lanes.iter().map(|lane| lane.clearing_step).collect(),
@@ -136,7 +136,11 @@ impl ArchivePlan {
         let clearing_steps = self.get_clearing_steps().map(ArchivePiece::from);
         let bids = self.bids.iter().cloned().map(ArchivePiece::Items);
         let bids = clearing_steps.into_iter().chain(bids);
-        let claims = self.claim_batches.iter().cloned().map(ArchivePiece::Items);
+        let claims = self
+            .declaration_batches
+            .iter()
+            .cloned()
+            .map(ArchivePiece::Items);
         self.arrange_pieces(bids, claims, checkpoint)
     }
 

@@ -72,7 +72,8 @@ impl ArchivePlan {
             plan.bids.extend_from_slice(&shard.bids);
             // A shard's plan has its claims before the coordinator's is final.
             if self.declarations.is_some() {
-                plan.claim_batches.extend_from_slice(&shard.claim_batches);
+                plan.declaration_batches
+                    .extend_from_slice(&shard.declaration_batches);
             }
         }
         plan
@@ -80,13 +81,16 @@ impl ArchivePlan {
 
     /// Returns the digest of the part of a final plan that is the same on all honest nodes.
     pub fn hash_content(&self) -> Digest {
-        let content = (&self.records, &self.bids, &self.claim_batches);
+        let content = (&self.records, &self.bids, &self.declaration_batches);
         hash("tally v2 archive content", &content)
     }
 
     /// Binds the batches of submissions, and which of their items are accepted.
     pub(crate) fn hash_batches(&self) -> Digest {
-        hash("tally v5 shard batches", &(&self.bids, &self.claim_batches))
+        hash(
+            "tally v5 shard batches",
+            &(&self.bids, &self.declaration_batches),
+        )
     }
 
     /// [`Self::is_final`] for the plan of `shard`.

@@ -76,11 +76,11 @@ impl ClosedBids {
         }
     }
 
-    /// Reads the declarations in `claim_batches`, and lists the bids. It fails with the id of a batch that
+    /// Reads the declarations in `declaration_batches`, and lists the bids. It fails with the id of a batch that
     /// is missing or unreadable.
     pub(super) fn read_claims(
         &self,
-        claim_batches: &[AcceptedItems],
+        declaration_batches: &[AcceptedItems],
         source: &dyn BatchSource,
     ) -> Result<Vec<ClaimPart>, BatchId> {
         let read_answers = |items: &AcceptedItems| {
@@ -96,7 +96,8 @@ impl ClosedBids {
             Ok(answers)
         };
         // Every batch is read, so that the error does not depend on the order of the threads.
-        let batches: Vec<Result<_, BatchId>> = claim_batches.par_iter().map(read_answers).collect();
+        let batches: Vec<Result<_, BatchId>> =
+            declaration_batches.par_iter().map(read_answers).collect();
         let answers = batches
             .into_iter()
             .collect::<Result<Vec<_>, _>>()?

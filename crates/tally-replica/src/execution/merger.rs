@@ -48,7 +48,8 @@ pub struct OutcomeMerger<'a> {
 impl<'a> OutcomeMerger<'a> {
     /// Reads what `source` has of the round whose final plan is `plan`.
     pub fn load(source: &'a dyn BatchSource, plan: &ArchivePlan) -> Self {
-        let flags = (plan.bids.iter().chain(&plan.claim_batches)).flat_map(|(_, flags)| flags);
+        let flags =
+            (plan.bids.iter().chain(&plan.declaration_batches)).flat_map(|(_, flags)| flags);
         let mut merger = Self {
             source,
             blocks: BTreeMap::new(),

@@ -234,7 +234,11 @@ impl StoredOutcomes {
         });
         let end = (outcomes.index_batches(ItemKind::Bid, 0, plan.bids.iter().cloned())).and_then(
             |start| {
-                outcomes.index_batches(ItemKind::Claim, start, plan.claim_batches.iter().cloned())
+                outcomes.index_batches(
+                    ItemKind::Claim,
+                    start,
+                    plan.declaration_batches.iter().cloned(),
+                )
             },
         );
         Self {

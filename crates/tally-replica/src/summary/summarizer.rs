@@ -165,11 +165,11 @@ impl Summarizer {
         else {
             return false;
         };
-        let claim_batches = execution.outcomes.claims.get_batches();
+        let declaration_batches = execution.outcomes.claims.get_batches();
         context.run_job("summarize_claims", move |source, _| {
             SummaryOutput::Claims(read_claims(source).map(|parts| {
                 let mut plan = ArchivePlan {
-                    claim_batches,
+                    declaration_batches,
                     ..ArchivePlan::clone(&plan)
                 };
                 let summary = summarize_claims(plan.hash_batches(), parts);

@@ -288,7 +288,7 @@ fn plan_of_a_shard_verifies_only_with_its_certified_batches() {
             create_batch(ItemKind::Bid, 1),
             create_batch(ItemKind::Bid, 2),
         ],
-        claim_batches: vec![create_batch(ItemKind::Claim, 3)],
+        declaration_batches: vec![create_batch(ItemKind::Claim, 3)],
         result: Some(result.into()),
         ..ArchivePlan::create_for_shard(&round, SHARDS[1])
     };
@@ -323,7 +323,7 @@ fn plan_of_a_shard_verifies_only_with_its_certified_batches() {
     let forgeries: [(&str, Forge); 7] = [
         ("batches", |plan| plan.bids.truncate(1)),
         ("batches", |plan| plan.bids.reverse()),
-        ("batches", |plan| plan.claim_batches[0].1[1] = true),
+        ("batches", |plan| plan.declaration_batches[0].1[1] = true),
         ("batches", |plan| plan.records.push(plan.bids[0].0)),
         ("conclusion", |plan| plan.result = None),
         ("summary", |plan| {

@@ -1,7 +1,7 @@
 //! Checks the stored results of formulas in a workbook whose writer has not computed them. A library
 //! that edits an input keeps the old result, while a spreadsheet shows the new one.
 
-use super::package::{Position, parse_position};
+use super::markup::{Position, parse_position};
 use super::{Cell, CellFault, Content, GridRow, find_cell, set_fault};
 use crate::words::is_listed;
 

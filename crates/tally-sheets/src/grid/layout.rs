@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use quick_xml::events::BytesStart;
 
 use super::formula::MAX_FORMULA_LENGTH;
-use super::package::{
+use super::markup::{
     CellRange, Position, WorkbookProperties, XmlNode, get_attribute, get_decimal_places,
     get_number, has_flag, is_significant_format, is_strikethrough, parse_position,
 };

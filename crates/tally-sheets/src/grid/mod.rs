@@ -4,6 +4,7 @@
 mod delimited;
 mod formula;
 mod layout;
+mod markup;
 mod number_format;
 mod package;
 mod quotes;
@@ -13,10 +14,10 @@ use std::sync::Arc;
 
 pub(crate) use self::delimited::{decode_text, read_delimited};
 pub(crate) use self::formula::list_literals;
+use self::markup::CellRange;
+pub(crate) use self::markup::Position;
 use self::number_format::FormatCode;
 pub(crate) use self::number_format::NumberFormat;
-use self::package::CellRange;
-pub(crate) use self::package::Position;
 pub(crate) use self::quotes::RecordShape;
 pub(crate) use self::workbook::read_workbook;
 use crate::money::is_amount;

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Style, Xlsx};
 
 use super::formula::mark_stale_results;
-use super::package::{Package, Position, create_unreadable_error};
+use super::markup::Position;
+use super::package::{Package, create_unreadable_error};
 use super::{
     Budget, Cell, CellFault, Content, FormatCode, Grid, GridRow, MAX_CELL_COUNT, check_limit,
     find_cell, set_fault,

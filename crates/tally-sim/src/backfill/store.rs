@@ -252,7 +252,7 @@ impl Store for HostStore {
         Ok(AddedBatches(self.open_files(round)))
     }
 
-    fn get_data_available_bytes(&self) -> Result<u64> {
+    fn measure_available_bytes(&self) -> Result<u64> {
         Ok(u64::MAX)
     }
 

@@ -1,5 +1,6 @@
 //! Workloads: `lanes.csv`, `bids.csv` and `faults.csv`, as described in `docs/testnet.md`.
 
+mod arguments;
 mod faults;
 mod generate;
 mod schedule;

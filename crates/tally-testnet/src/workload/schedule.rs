@@ -46,7 +46,7 @@ pub struct ScheduleOptions {
     #[arg(long, default_value_t = 3_000)]
     pub spike_ms: u32,
     /// The fraction of the bids that is sent in the spike (spike).
-    #[arg(long, default_value_t = 0.5, value_parser = super::generate::parse_fraction)]
+    #[arg(long, default_value_t = 0.5, value_parser = super::arguments::parse_fraction)]
     pub spike_fraction: f64,
     /// The range from which the number of bursts is drawn (bursts).
     #[arg(long = "bursts", value_name = "MIN-MAX", default_value = "2-5", value_parser = parse_positive_range)]

@@ -19,13 +19,38 @@ use utoipa::ToSchema;
 
 use super::error::ServiceError;
 use super::lock_mutex;
-use super::round::RoundState;
 use crate::carrier::awards::AwardReport;
 use crate::carrier::status::VerdictSummary;
 
 pub const EXTENSION: &str = "events";
 /// A page takes no further event beyond this many bytes.
 const MAX_PAGE_SIZE: u64 = 4 << 20;
+
+/// How far a round is. In `ended`, the claim period is over, and the exchange has not posted the awards.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Bidding,
+    Closing,
+    Decrypting,
+    Claiming,
+    Ended,
+    Awarded,
+    Cancelled,
+}
+
+/// The state of a round. Once it has ended or is cancelled, only `stage` is set.
+#[derive(Serialize, ToSchema)]
+pub struct RoundState<'a> {
+    pub stage: Stage,
+    /// The close, with extensions.
+    pub close_time: Option<Timestamp>,
+    /// Whether an outage at the close holds the result.
+    pub is_held: bool,
+    pub claim_deadline: Option<Timestamp>,
+    /// A bid on such a lane is never decrypted, and wins nothing.
+    pub withdrawn_lanes: Vec<&'a str>,
+}
 
 /// What an event reports.
 #[derive(Serialize, ToSchema)]

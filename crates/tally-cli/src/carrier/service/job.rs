@@ -16,9 +16,9 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::JoinHandle;
 
 use super::error::{ErrorCode, ServiceError};
-use super::events::Payload;
+use super::events::{Payload, Stage};
 use super::registry::ServedCarrier;
-use super::round::{Progress, ServedRound, Stage};
+use super::round::{Progress, ServedRound};
 use super::{Service, lock_mutex};
 use crate::carrier::award_proof::ExportArguments;
 use crate::carrier::awards::check_awards;

@@ -5,14 +5,12 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use serde::Serialize;
 use tally_protocol::api::Phase;
 use tally_protocol::{LaneIndex, Timestamp, VerifiedRound};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use utoipa::ToSchema;
 
-use super::events::{self, EventLog, Payload};
+use super::events::{self, EventLog, Payload, RoundState, Stage};
 use super::job::Job;
 use super::registry::ServedCarrier;
 use super::{Service, lock_mutex};
@@ -25,32 +23,6 @@ use crate::round::list_lane_ids;
 pub const FINISHED_EXTENSION: &str = "finished";
 /// The limits of the interval at which an ended round is checked for the exchange's awards.
 const AWARD_POLL_INTERVALS: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(60);
-
-/// How far a round is. In `ended`, the claim period is over, and the exchange has not posted the awards.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Stage {
-    Bidding,
-    Closing,
-    Decrypting,
-    Claiming,
-    Ended,
-    Awarded,
-    Cancelled,
-}
-
-/// The state of a round. Once it has ended or is cancelled, only `stage` is set.
-#[derive(Serialize, ToSchema)]
-pub struct RoundState<'a> {
-    stage: Stage,
-    /// The close, with extensions.
-    close_time: Option<Timestamp>,
-    /// Whether an outage at the close holds the result.
-    is_held: bool,
-    claim_deadline: Option<Timestamp>,
-    /// A bid on such a lane is never decrypted, and wins nothing.
-    withdrawn_lanes: Vec<&'a str>,
-}
 
 /// What a job's next step depends on.
 #[derive(Clone, Copy, PartialEq, Eq)]

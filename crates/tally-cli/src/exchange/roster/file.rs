@@ -7,7 +7,7 @@ use anyhow::{Context, bail, ensure};
 use tally_sheets::{Format, RosterEntry, RosterSheet, read_roster, write_roster};
 
 use crate::files::{write_file, write_private_file};
-use crate::sheets::InputErrors;
+use crate::input_errors::InputErrors;
 
 /// The limit of Linux.
 const MAX_LINK_COUNT: usize = 40;

@@ -18,8 +18,9 @@ use self::changes::Roster;
 use self::file::RosterFile;
 use crate::exit::ExitStatus;
 use crate::files::{read_file, write_file};
+use crate::input_errors::InputErrors;
 use crate::output::{Output, format_table};
-use crate::sheets::{InputErrors, print_warnings};
+use crate::sheets::print_warnings;
 
 /// Far above the 500 bytes of the longest request.
 const MAX_REQUEST_SIZE: u64 = 16 << 10;

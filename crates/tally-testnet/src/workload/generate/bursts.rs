@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use tally_protocol::CarrierIndex;
 
-use super::{Generator, parse_up_to};
+use super::Generator;
 use crate::workload::BidKind;
+use crate::workload::arguments::parse_up_to;
 
 /// What a flood consists of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

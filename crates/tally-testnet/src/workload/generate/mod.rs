@@ -20,6 +20,7 @@ use self::faults::generate_faults;
 pub use self::faults::{FaultKind, FaultOptions};
 pub use self::uneven::UnevenOptions;
 use self::uneven::{CarrierGroup, Population};
+use super::arguments::{parse_exponent, parse_fraction};
 use super::schedule::{Schedule, ScheduleOptions};
 use super::{BidKind, BidRow, Workload, WorkloadError};
 
@@ -116,22 +117,6 @@ impl Default for GenerateOptions {
     fn default() -> Self {
         clap::Parser::parse_from(["generate"])
     }
-}
-
-fn parse_up_to(text: &str, maximum: f64) -> Result<f64, String> {
-    let value = text
-        .parse()
-        .ok()
-        .filter(|value| (0.0..=maximum).contains(value));
-    value.ok_or_else(|| format!("expected a number from 0 to {maximum}"))
-}
-
-pub(super) fn parse_fraction(text: &str) -> Result<f64, String> {
-    parse_up_to(text, 1.0)
-}
-
-fn parse_exponent(text: &str) -> Result<f64, String> {
-    parse_up_to(text, 4.0)
 }
 
 /// Generates the workload that `options` describe.
