@@ -1,29 +1,45 @@
 //! Opens what earlier versions stored in `fixtures/`.
 //!
-//! A node treats a record that it cannot read as lost, and starts without it. So these tests give
-//! the node no peer from which it could recover.
+//! A node treats a record that it cannot read as lost, and starts without it. So these tests count
+//! what is loaded, and give the node no peer from which it could recover.
 
 use std::collections::BTreeMap;
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use tally_audit::{ArchiveState, audit_archive};
 use tally_client::Document;
+use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
     Committee, ExchangeSigned, Format, LaneOpenings, LaneStatus, NodeId, PublishedStanding,
     RoundId, SigningKey,
 };
+use tally_replica::BatchSource;
 use tally_testnet::local::{ReservedPort, reserve_ports};
 use tempfile::TempDir;
 
 use crate::clock::get_now;
+use crate::storage::Storage;
 use crate::{Node, NodeConfig, NodeSetup, get_crypto_provider};
 
+/// Only a failing test waits this long.
+const TIMEOUT: Duration = Duration::from_secs(300);
 const BID_COUNT: usize = 6;
+
+/// The content of `expected.toml`.
+#[derive(serde::Deserialize)]
+struct Expected {
+    height: u64,
+    batch_count: usize,
+    commit_count: usize,
+    vote_record_count: usize,
+}
 
 /// A copy of one version's directory.
 struct Fixture {
@@ -70,6 +86,21 @@ impl Fixture {
         [&self.config.key_directory, &self.config.data_directory].map(|path| path.join("round-2"))
     }
 
+    fn read_expected(&self) -> Expected {
+        let text = fs::read_to_string(self.directory.path().join("expected.toml"));
+        toml::from_str(&text.unwrap()).unwrap()
+    }
+
+    /// Returns the body of the running node's reply to `GET path`.
+    fn download(&self, path: &str) -> Bytes {
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+        let url = format!("http://{}{path}", self.config.api_listen);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let response = http.build().unwrap().get(url).send().await.unwrap();
+            response.error_for_status().unwrap().bytes().await.unwrap()
+        })
+    }
+
     fn read_archive(&self) -> Vec<u8> {
         fs::read(self.directory.path().join("round-1.archive")).unwrap()
     }
@@ -83,6 +114,13 @@ fn copy_fixtures() -> impl Iterator<Item = Fixture> {
     let directories: Vec<_> = paths.filter(|path| path.join("data").is_dir()).collect();
     assert!(!directories.is_empty());
     directories.into_iter().map(Fixture::copy_from)
+}
+
+/// Returns the fixtures whose open round this build runs.
+fn copy_resumable_fixtures() -> Vec<Fixture> {
+    let fixtures = Vec::from_iter(copy_fixtures().filter(|fixture| !fixture.has_earlier_format()));
+    assert!(!fixtures.is_empty());
+    fixtures
 }
 
 /// Asserts that `archive` is the whole of round 1, and returns the audit's report.
@@ -172,6 +210,56 @@ fn node_changes_nothing_in_an_open_round_of_an_earlier_format() {
 }
 
 #[test]
+fn every_stored_record_of_the_open_round_loads() {
+    for fixture in copy_resumable_fixtures() {
+        let setup = NodeSetup::load(fixture.config.clone()).unwrap();
+        let (keys, data) = (&setup.config.key_directory, &setup.config.data_directory);
+        let storage = Storage::open(keys, data, &setup.committee, &setup.key).unwrap();
+        let (round, expected) = (storage.open_round().unwrap(), fixture.read_expected());
+        let state = round.state;
+        assert_eq!(
+            [state.batches.len(), state.commits.len(), state.votes.len()],
+            [
+                expected.batch_count,
+                expected.commit_count,
+                expected.vote_record_count
+            ]
+        );
+        for id in &state.batches {
+            assert!(round.batches.read_batch(id).is_some(), "{id:?}");
+        }
+        assert!(state.secrets.is_some());
+    }
+}
+
+#[test]
+fn node_resumes_the_open_round() {
+    let _ = get_crypto_provider().install_default();
+    for fixture in copy_resumable_fixtures() {
+        let node = Node::start(NodeSetup::load(fixture.config.clone()).unwrap()).unwrap();
+        let (height, deadline) = (fixture.read_expected().height, Instant::now() + TIMEOUT);
+        let expected = (RoundId(2), Phase::Bidding, height, BID_COUNT as u64, true);
+        loop {
+            let status: NodeStatus =
+                serde_json::from_slice(&fixture.download("/v1/status")).unwrap();
+            let actual = (
+                status.round,
+                status.phase,
+                status.height,
+                status.accepted_bid_count,
+                status.has_key_share,
+            );
+            if actual == expected {
+                break;
+            }
+            assert!(Instant::now() < deadline, "{actual:?} is not {expected:?}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        node.stop().unwrap();
+    }
+}
+
+#[test]
 fn node_serves_the_ended_round() {
     let _ = get_crypto_provider().install_default();
     for fixture in copy_fixtures() {
@@ -192,21 +280,12 @@ fn node_serves_the_ended_round() {
             .get_path(NodeId(1))
         };
         let node = Node::start(setup).unwrap();
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-        let http = http.build().unwrap();
-        let download = async |path: &str| {
-            let url = format!("http://{}{path}", fixture.config.api_listen);
-            let response = http.get(url).send().await.unwrap();
-            response.error_for_status().unwrap().bytes().await.unwrap()
-        };
-        let runtime = tokio::runtime::Runtime::new().unwrap();
-        let archive = runtime.block_on(download(&get_path("archive/full", &node_key)));
+        let archive = fixture.download(&get_path("archive/full", &node_key));
         let round = audit_first_round(&committee, &archive).round.unwrap();
         if round.manifest().format != Format::V1 {
             // The first carrier declared, so the exchange has posted a notice for it.
             let key = round.manifest().carriers.listed()[0].public_key;
-            let download_document =
-                |name: String| runtime.block_on(download(&get_path(&name, &carrier_key)));
+            let download_document = |name: String| fixture.download(&get_path(&name, &carrier_key));
             let standing = download_document(format!("carriers/{key}/standing"));
             let standing: PublishedStanding = decode_versioned(&standing).unwrap();
             let notice = download_document(format!("carriers/{key}/notice"));
