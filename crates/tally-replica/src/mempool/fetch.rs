@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tally_protocol::{Digest, NodeId, NodeSet};
 
+use super::latency::{Latency, Observation};
 use super::queue_detector::QueueDetector;
 use super::window::{Window, get_period};
 use crate::context::Context;
@@ -143,8 +144,7 @@ pub(super) struct Fetcher {
     /// Those of them at which a request has also ended.
     failed: NodeSet,
     window: Window,
-    /// The round trip to a quorum, without the queues that this node's requests cause.
-    base_round_trip: Duration,
+    latency: Latency,
     /// The moving average of the sizes of arriving batches.
     mean_size: usize,
     next_request: Duration,
@@ -160,7 +160,7 @@ impl Fetcher {
     /// Returns the bytes that each peer may have pushed to this node and not had acknowledged. There
     /// are none while requests wait, so that those decide the order.
     pub fn get_credit(&self, peers: &Peers) -> u32 {
-        let has_queue = peers.quorum_round_trip() > get_period(self.base_round_trip)
+        let has_queue = peers.quorum_round_trip() > self.latency.get_period()
             || self.pacing.is_some_and(|pacing| pacing.has_queue);
         if self.is_link_full || self.is_deferring || has_queue {
             return 0;
@@ -194,7 +194,7 @@ impl Fetcher {
 
     /// Notes that `holder` has acknowledged batch `id`. Its origin may have pushed it.
     pub fn add_holder(&mut self, context: &Context, id: BatchId, holder: NodeId) {
-        let push_timeout = 2 * get_period(self.base_round_trip);
+        let push_timeout = 2 * self.latency.get_period();
         self.insert_batch(context, id, push_timeout);
         if !self.batches[&id].holders.contains(holder) {
             self.update_batch(id, |batch| _ = batch.holders.insert(holder));
@@ -363,7 +363,7 @@ impl Fetcher {
         batch: &Batch,
     ) -> bool {
         let (now, id, size) = (context.now.monotonic, batch.id(), batch.bytes().len());
-        (self.window).add_arrival(now, get_period(self.base_round_trip), size);
+        (self.window).add_arrival(now, self.latency.get_period(), size);
         let period = get_period(peers.get_round_trip(peer).unwrap_or_default());
         let source = self.sources.entry(peer).or_default();
         source.window.add_arrival(now, period, size);
@@ -433,7 +433,7 @@ impl Fetcher {
         id: BatchId,
         exclude_holder: impl FnOnce(&mut MissingBatch),
     ) {
-        let pause = get_period(self.base_round_trip);
+        let pause = self.latency.get_period();
         self.update_batch(id, |batch| {
             exclude_holder(batch);
             batch.state = match batch.has_candidate(peers) {
@@ -539,13 +539,21 @@ impl Fetcher {
     }
 
     fn update_windows(&mut self, context: &Context, peers: &Peers) {
-        let (now, round_trip) = (context.now.monotonic, peers.quorum_round_trip());
-        // A longer round trip is this node's own queue, unless the window is too small to cause one.
-        let is_minimal = self.window.size() <= context.peers().len() * self.mean_size;
-        if is_minimal || round_trip < self.base_round_trip {
-            self.base_round_trip = round_trip;
+        let now = context.now.monotonic;
+        let observation = Observation {
+            now,
+            round_trip: peers.quorum_round_trip(),
+            sampling_time: 2 * context.limits().heartbeat_interval(),
+            latest_echo: context.clock.get_latest_echo(),
+            in_flight_size: self.get_in_flight_size(),
+            is_window_minimal: self.window.size() <= context.peers().len() * self.mean_size,
+        };
+        if let Some(size) = self.latency.update_estimate(observation, &self.window) {
+            let factor = size as f64 / self.window.size() as f64;
+            let windows = self.sources.values_mut().map(|source| &mut source.window);
+            (windows.chain([&mut self.window])).for_each(|window| window.scale_size(factor));
         }
-        (self.window).advance_time(now, get_period(self.base_round_trip));
+        (self.window).advance_time(now, self.latency.get_period());
         for (peer, source) in &mut self.sources {
             if !source.queue.is_empty() || !source.requests.is_empty() {
                 let period = get_period(peers.get_round_trip(*peer).unwrap_or_default());
@@ -608,9 +616,13 @@ impl Fetcher {
 
     /// A holder takes no more of the node's window than it has lately delivered, so requests that are
     /// never answered take none.
-    fn is_window_full(&self) -> bool {
+    fn get_in_flight_size(&self) -> usize {
         let get_size = |source: &Source| source.in_flight_size.min(source.window.size());
-        self.sources.values().map(get_size).sum::<usize>() >= self.window.size()
+        self.sources.values().map(get_size).sum()
+    }
+
+    fn is_window_full(&self) -> bool {
+        self.get_in_flight_size() >= self.latency.limit_window(&self.window)
     }
 
     fn estimate_size(&self, id: &BatchId) -> usize {

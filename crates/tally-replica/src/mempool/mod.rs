@@ -20,6 +20,7 @@
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
 //! | `relay` | When other nodes' acknowledgements are passed on |
 //! | `fetch`, `window` | When a missing batch is requested, and from whom; the credit for pushes |
+//! | `latency` | Whether a longer round trip is this node's own queue |
 //! | `credit` | Which peers push beyond that credit |
 //! | `queue_detector` | Whether this node's link has a queue |
 //! | `announcements` | Which missing batches stay in time across a restart |
@@ -36,6 +37,9 @@ mod credit;
 mod fetch;
 #[cfg(test)]
 mod flow_tests;
+mod latency;
+#[cfg(test)]
+mod link_tests;
 mod push;
 mod queue_detector;
 mod quota;

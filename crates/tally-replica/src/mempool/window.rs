@@ -12,6 +12,8 @@ use std::time::Duration;
 pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// A window loses this fraction, 1 in 8, in each period in which less arrives.
 const DECAY_DIVISOR: usize = 8;
+/// The memory of its earlier size loses this fraction.
+const SLOW_DECAY_DIVISOR: usize = 32;
 
 /// Returns the period of a path with this `round_trip`.
 pub(super) fn get_period(round_trip: Duration) -> Duration {
@@ -24,12 +26,24 @@ pub(super) struct Window {
     period_size: usize,
     /// The decayed maximum over the earlier periods.
     peak_size: usize,
+    /// The same with [`SLOW_DECAY_DIVISOR`].
+    slow_peak_size: usize,
 }
 
 impl Window {
     /// The bytes that may be in flight.
     pub fn size(&self) -> usize {
         self.peak_size.max(self.period_size)
+    }
+
+    /// Returns about the largest size of the last few seconds.
+    pub fn get_earlier_size(&self) -> usize {
+        self.slow_peak_size
+    }
+
+    /// Multiplies the window by `factor`, because its period has grown.
+    pub fn scale_size(&mut self, factor: f64) {
+        self.peak_size = (self.size() as f64 * factor) as usize;
     }
 
     /// Ends the periods that are over at `now`.
@@ -41,6 +55,8 @@ impl Window {
         for _ in 0..period_count.min(256) {
             let decayed_size = self.peak_size - self.peak_size.div_ceil(DECAY_DIVISOR);
             self.peak_size = decayed_size.max(std::mem::take(&mut self.period_size));
+            self.slow_peak_size -= self.slow_peak_size.div_ceil(SLOW_DECAY_DIVISOR);
+            self.slow_peak_size = self.slow_peak_size.max(self.peak_size);
         }
         self.period_start = now;
     }
