@@ -155,7 +155,11 @@ impl Log {
             Message::Arrival(ArrivalMessage::Readmit(batches)) => {
                 mempool.handle_readmissions(context, &get_view(context), peer, &batches)
             }
-            Message::Fetch { ids, with_hints } => {
+            Message::Fetch {
+                mut ids,
+                with_hints,
+            } => {
+                outbox.decline_request(context, peer, &mut ids);
                 mempool.handle_fetch(context, peer, &ids, with_hints)
             }
             Message::Missing(ids) => mempool.handle_missing(context, peers, peer, &ids),

@@ -5,7 +5,7 @@
 //!
 //! A copy of a large manifest for every peer would fill its author's link for seconds, so a few peers
 //! forward it to the others. A sender's acknowledgement would arrive before the copies, and each peer would
-//! request a second one. So a sender acknowledges it only once a peer has.
+//! request a second one. So a sender acknowledges it only once a peer has, and at first no holder serves it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +22,9 @@ use crate::{Batch, BatchId, Message};
 const MIN_LARGE_ROSTER: usize = 20_000;
 /// After this time without an acknowledgement, the push of a large manifest counts as lost.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
+/// A node serves a large manifest only this long after it got it. Until then the requester's copy is
+/// probably in transit, and a second one would delay the dealings on its link (`journal/opening.md`).
+const TRANSIT_TIME: Duration = Duration::from_millis(2_500);
 
 fn is_large(body: &RecordBody) -> bool {
     matches!(body, RecordBody::Propose(signed)
@@ -62,6 +65,8 @@ pub(crate) struct Outbox {
     records: BTreeMap<BatchId, Arc<Signed<Record>>>,
     /// The large records that are pushed and not acknowledged by this node, with the pushes' timeouts.
     pushed: BTreeMap<BatchId, Duration>,
+    /// The last large record that this run has pushed or received, and the end of its [`TRANSIT_TIME`].
+    in_transit: Option<(BatchId, Duration)>,
 }
 
 impl Outbox {
@@ -94,6 +99,7 @@ impl Outbox {
                     .flat_map(|peer| list_children(peer).iter());
                 let recipients = context.peers().difference(served.collect());
                 context.send(recipients, Message::Batch(batch.clone()));
+                self.in_transit = Some((batch.id(), context.now.monotonic + TRANSIT_TIME));
             }
         }
     }
@@ -106,9 +112,13 @@ impl Outbox {
         sender: NodeId,
         batch: Arc<Batch>,
     ) {
-        if (batch.record())
-            .is_some_and(|record| record.signer == sender && is_large(&record.statement.body))
-            && !mempool.availability.is_settled(&batch.id())
+        if !(batch.record()).is_some_and(|record| is_large(&record.statement.body))
+            || mempool.availability.is_settled(&batch.id())
+        {
+            return;
+        }
+        self.in_transit = Some((batch.id(), context.now.monotonic + TRANSIT_TIME));
+        if batch.origin() == Some(sender)
             && let children = list_children(context.committee(), sender, context.node)
             && let children =
                 children.difference(mempool.availability.get_acknowledgers(&batch.id()))
@@ -117,6 +127,16 @@ impl Outbox {
             mempool.withhold_acknowledgement(batch.id());
             (self.pushed).insert(batch.id(), context.now.monotonic + PUSH_TIMEOUT);
             context.send(children, Message::Batch(batch));
+        }
+    }
+
+    /// Removes a record that is in transit from the `ids` that `peer` requests, and answers it as missing.
+    pub fn decline_request(&self, context: &mut Context, peer: NodeId, ids: &mut Vec<BatchId>) {
+        if let Some((id, end)) = self.in_transit
+            && context.now.monotonic < end
+            && ids.extract_if(.., |other| *other == id).count() > 0
+        {
+            context.send(peer, Message::Missing(vec![id]));
         }
     }
 
@@ -246,6 +266,27 @@ mod tests {
         node.acknowledge(6..=8, batch.id());
         node.receive(21, Message::Batch(batch));
         assert_eq!(list_large_pushes(&node).len(), 1);
+    }
+
+    #[test]
+    fn large_manifest_is_served_only_after_its_transit_time() {
+        let (mut receiver, _) = Harness::start_voting();
+        let (round, body) = (ROUND, RecordBody::Propose(create_large_proposal(&receiver)));
+        let batch = Batch::from_record(receiver.sign(2, Record { round, body }));
+        let received_id = batch.id();
+        receiver.receive(3, Message::Batch(batch.into()));
+        for (mut node, id) in [relay_large_manifest(), (receiver, received_id)] {
+            for is_declined in [true, false] {
+                node.sent.clear();
+                let (ids, with_hints) = (vec![id], false);
+                node.receive(9, Message::Fetch { ids, with_hints });
+                node.poll();
+                let is_missing =
+                    |message: &_| matches!(message, Message::Missing(ids) if *ids == [id]);
+                assert_eq!(node.sent.iter().any(is_missing), is_declined);
+                node.advance_time(TRANSIT_TIME.as_millis() as u64);
+            }
+        }
     }
 
     #[test]
