@@ -233,14 +233,14 @@ impl Request {
                 is_first,
                 ..
             } => format!(
-                "/v1/rounds/{round}/outcomes?wait_ms={}&acknowledge={is_first}&report_lag={is_first}",
+                "/v1/rounds/{round}/outcomes?wait_ms={}&acknowledge={is_first}&report_lag={is_first}&compact=true",
                 wait.as_millis()
             ),
             Call::Submit {
                 preceding, wait, ..
             } => {
                 let path = format!(
-                    "/v1/submissions?wait_ms={}&acknowledge=true&report_lag=true",
+                    "/v1/submissions?wait_ms={}&acknowledge=true&report_lag=true&compact=true",
                     wait.as_millis()
                 );
                 let sizes = preceding

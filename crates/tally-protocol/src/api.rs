@@ -9,6 +9,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use self::receipt_delta::ReceiptDelta;
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
 use crate::{
     Answer, Answers, Digest, ItemId, ItemKind, NodeId, Reason, RoundId, StatusCertificate,
@@ -32,6 +33,7 @@ macro_rules! define_json {
 }
 
 pub mod participation;
+mod receipt_delta;
 pub mod timings;
 
 define_json! {
@@ -368,6 +370,9 @@ define_json! {
         pub reason: Option<Reason>,
         /// The receipt, in base64, if the log has a verdict.
         pub receipt: Option<String>,
+        /// With `compact=true`, this can replace `receipt`: how that differs from the previous one, in base64.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub receipt_delta: Option<String>,
         /// For a duplicate, the receipt of the accepted item, in base64.
         pub first_receipt: Option<String>,
     }
@@ -484,6 +489,14 @@ pub fn decode_base64<T: BorshDeserialize>(text: &str) -> Result<T, DecodeError> 
 
 impl From<&Answers> for AnswersResponse {
     fn from(answers: &Answers) -> Self {
+        Self::new(answers, false)
+    }
+}
+
+impl AnswersResponse {
+    /// Encodes `answers`. If `is_compact`, a receipt in the block of the previous one is a `receipt_delta`.
+    pub fn new(answers: &Answers, is_compact: bool) -> Self {
+        let mut previous = None;
         let items = answers.items.iter().map(|(id, answer)| {
             let (reason, receipt, first) = match answer {
                 Answer::Decided { receipt, first } => {
@@ -498,13 +511,15 @@ impl From<&Answers> for AnswersResponse {
                 (None, Some(_)) => ItemStatus::Accepted,
                 (None, None) => ItemStatus::Unknown,
             };
-            let (receipt, first_receipt) = (receipt.map(encode_base64), first.map(encode_base64));
+            let delta = (receipt.filter(|_| is_compact))
+                .and_then(|receipt| ReceiptDelta::new(previous.replace(receipt)?, receipt));
             ItemResponse {
                 id: *id,
                 status,
                 reason,
-                receipt,
-                first_receipt,
+                receipt: receipt.filter(|_| delta.is_none()).map(encode_base64),
+                receipt_delta: delta.as_ref().map(encode_base64),
+                first_receipt: first.map(encode_base64),
             }
         });
         Self {
@@ -523,13 +538,23 @@ impl TryFrom<AnswersResponse> for Answers {
     /// Decodes the evidence without checking it.
     fn try_from(response: AnswersResponse) -> Result<Self, DecodeError> {
         let mut items = Vec::with_capacity(response.items.len());
+        let mut previous_index: Option<usize> = None;
         for item in response.items {
+            let previous = previous_index.and_then(|index| match &items[index] {
+                (_, Answer::Decided { receipt, .. }) => Some(receipt),
+                _ => None,
+            });
+            let receipt = match (item.receipt, item.receipt_delta) {
+                (Some(text), _) => Some(decode_base64(&text)?),
+                (None, Some(text)) => Some(decode_base64::<ReceiptDelta>(&text)?.apply(previous)?),
+                (None, None) => None,
+            };
             let first = item.first_receipt.as_deref().map(decode_base64);
-            let answer = match (item.receipt, item.reason, first.transpose()?) {
-                (Some(receipt), _, first) => Answer::Decided {
-                    receipt: decode_base64(&receipt)?,
-                    first,
-                },
+            let answer = match (receipt, item.reason, first.transpose()?) {
+                (Some(receipt), _, first) => {
+                    previous_index = Some(items.len());
+                    Answer::Decided { receipt, first }
+                }
                 (None, Some(Reason::Duplicate), Some(first)) => Answer::Duplicate { first },
                 (None, Some(reason), _) => Answer::Refused(reason),
                 (None, None, _) => Answer::Unknown,

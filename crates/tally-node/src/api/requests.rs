@@ -55,9 +55,20 @@ pub(super) struct WaitParameters {
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct LagParameters {
+pub(super) struct AnswerParameters {
     /// Answer without waiting if `storage.is_lagging` would be true.
     report_lag: Option<bool>,
+    /// Allow `receipt_delta` in place of `receipt`.
+    compact: Option<bool>,
+}
+
+/// How a request is answered.
+#[derive(Clone, Copy, Default)]
+struct AnswerOptions {
+    max_wait: Duration,
+    /// Whether a lag ends the wait.
+    reports_lag: bool,
+    is_compact: bool,
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -69,7 +80,7 @@ pub(super) struct PipelineParameters {
 }
 
 type PipelineQuery = Result<Query<PipelineParameters>, QueryRejection>;
-type LagQuery = Result<Query<LagParameters>, QueryRejection>;
+type AnswerQuery = Result<Query<AnswerParameters>, QueryRejection>;
 pub(super) type WaitQuery = Result<Query<WaitParameters>, QueryRejection>;
 
 pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
@@ -79,10 +90,14 @@ pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
     ))
 }
 
-/// Returns how long to wait for outcomes, and whether a lag ends the wait.
-fn parse_wait(wait: WaitQuery, lag: LagQuery) -> HttpResult<(Duration, bool)> {
-    let lag = lag.map_err(|_| HttpError::malformed("report_lag must be true or false"))?;
-    Ok((get_max_wait(wait)?, lag.report_lag == Some(true)))
+fn parse_options(wait: WaitQuery, query: AnswerQuery) -> HttpResult<AnswerOptions> {
+    let query =
+        query.map_err(|_| HttpError::malformed("report_lag and compact must be true or false"))?;
+    Ok(AnswerOptions {
+        max_wait: get_max_wait(wait)?,
+        reports_lag: query.report_lag == Some(true),
+        is_compact: query.compact == Some(true),
+    })
 }
 
 fn parse_preceding_sizes(query: PipelineQuery) -> HttpResult<Vec<usize>> {
@@ -115,8 +130,9 @@ fn parse_submission(bytes: Bytes) -> HttpResult<Submission> {
 }
 
 /// A response is charged by its length until the client has read it, so it keeps no spare capacity.
-fn encode_answers(answers: &Answers) -> Response {
-    let json = serde_json::to_vec(&AnswersResponse::from(answers)).expect("answers are JSON");
+fn encode_answers(answers: &Answers, options: AnswerOptions) -> Response {
+    let response = AnswersResponse::new(answers, options.is_compact);
+    let json = serde_json::to_vec(&response).expect("answers are JSON");
     let body = Bytes::copy_from_slice(&json);
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
@@ -146,7 +162,7 @@ impl Slot {
     fn queue_request(
         &self,
         request: Request,
-        (max_wait, reports_lag): (Duration, bool),
+        options: AnswerOptions,
         (read_at, read_delay): (Duration, Duration),
         (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> oneshot::Receiver<Result<Answers, ApiError>> {
@@ -158,8 +174,8 @@ impl Slot {
         };
         let request = ClientRequest {
             request,
-            max_wait,
-            reports_lag,
+            max_wait: options.max_wait,
+            reports_lag: options.reports_lag,
             read_at,
             read_delay,
             authentication: None,
@@ -186,7 +202,7 @@ impl Api {
         self: &Arc<Self>,
         connection: &Arc<Connection>,
         (slot, request): (Arc<Slot>, Request),
-        wait: (Duration, bool),
+        options: AnswerOptions,
         arrival: (Duration, Duration),
         (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> HttpResult<Response> {
@@ -196,9 +212,10 @@ impl Api {
         // Loading an ended round can take long.
         let acknowledgement = (Some(acknowledgement).filter(|_| !had_ended)).unwrap_or_default();
         if let Some(answers) = self.answer_for_ended_round(&slot, &request).await? {
-            return Ok(encode_answers(&answers));
+            return Ok(encode_answers(&answers, options));
         }
-        let receiver = slot.queue_request(request, wait, arrival, (reservation, acknowledgement));
+        let receiver =
+            slot.queue_request(request, options, arrival, (reservation, acknowledgement));
         // If the round has ended while the request was queued, a retry gets the stored answers.
         let is_final = |result: &_| had_ended || !is_round_ended(result);
         let answers = receiver.await.ok().filter(is_final).ok_or_else(|| {
@@ -207,7 +224,7 @@ impl Api {
                 "the round ended, or the node is stopping",
             )
         })??;
-        Ok(encode_answers(&answers))
+        Ok(encode_answers(&answers, options))
     }
 }
 
@@ -216,7 +233,7 @@ impl Api {
 /// Sending the same bytes again, to any node, is safe and returns the same receipts.
 #[utoipa::path(
     post, path = "/v1/submissions",
-    params(WaitParameters, LagParameters, AcknowledgeParameters, PipelineParameters),
+    params(WaitParameters, AnswerParameters, AcknowledgeParameters, PipelineParameters),
     request_body(content = Binary, content_type = "application/octet-stream", description = "A `Submission`"),
     responses(
         (status = 200, description = "One answer per item", body = AnswersResponse),
@@ -226,11 +243,11 @@ impl Api {
 pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
-    (wait, lag, pipeline): (WaitQuery, LagQuery, PipelineQuery),
+    (wait, answer_query, pipeline): (WaitQuery, AnswerQuery, PipelineQuery),
     acknowledgement: Acknowledgement,
     body: Body,
 ) -> HttpResult<Response> {
-    let wait = parse_wait(wait, lag)?;
+    let options = parse_options(wait, answer_query)?;
     let (mut reader, mut parts) = (BodyReader::new(connection.clone(), body), Vec::new());
     for size in parse_preceding_sizes(pipeline)? {
         let mut overhead = connection.charge_request(0)?;
@@ -240,7 +257,7 @@ pub(super) async fn post_submission(
         let (slot, request) = api.route_submission(bytes).await?;
         overhead.grow(get_answers_size(&request))?;
         let guards = (reservation, Acknowledgement::default());
-        let receiver = slot.queue_request(request, (Duration::ZERO, false), arrival, guards);
+        let receiver = slot.queue_request(request, AnswerOptions::default(), arrival, guards);
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
@@ -251,7 +268,7 @@ pub(super) async fn post_submission(
     let arrival = get_arrival(&connection);
     let request = api.route_submission(bytes).await?;
     let guards = (reservation, acknowledgement.clone());
-    let answer = api.answer_request(&connection, request, wait, arrival, guards);
+    let answer = api.answer_request(&connection, request, options, arrival, guards);
     // The acknowledgement is for every part, so it waits for their errors.
     let check_parts = async move {
         let _acknowledgement = acknowledgement;
@@ -269,7 +286,7 @@ pub(super) async fn post_submission(
 /// Get the outcomes of bids or claims by their ids.
 #[utoipa::path(
     post, path = "/v1/rounds/{round}/outcomes",
-    params(("round" = u64, Path, description = "The round"), ShardParameters, WaitParameters, LagParameters, AcknowledgeParameters),
+    params(("round" = u64, Path, description = "The round"), ShardParameters, WaitParameters, AnswerParameters, AcknowledgeParameters),
     request_body = OutcomesRequest,
     responses(
         (status = 200, description = "One answer per id", body = AnswersResponse),
@@ -281,11 +298,11 @@ pub(super) async fn query_outcomes(
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath(round): ApiPath<RoundId>,
     ShardParameters { shard }: ShardParameters,
-    (wait, lag): (WaitQuery, LagQuery),
+    (wait, answer_query): (WaitQuery, AnswerQuery),
     acknowledgement: Acknowledgement,
     body: Body,
 ) -> HttpResult<Response> {
-    let wait = parse_wait(wait, lag)?;
+    let options = parse_options(wait, answer_query)?;
     let (bytes, reservation) = connection.read_body(body, MAX_QUERY_SIZE).await?;
     let query: OutcomesRequest = serde_json::from_slice(&bytes)
         .map_err(|error| HttpError::malformed(format!("invalid outcomes request: {error}")))?;
@@ -303,7 +320,7 @@ pub(super) async fn query_outcomes(
     api.answer_request(
         &connection,
         (slot, Request::Query { round, query }),
-        wait,
+        options,
         (get_now().monotonic, Duration::ZERO),
         (reservation, acknowledgement),
     )

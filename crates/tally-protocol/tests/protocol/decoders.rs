@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tally_protocol::api::{AnswersResponse, ItemStatus};
+use tally_protocol::api::{AnswersResponse, ItemResponse, ItemStatus, encode_base64};
 use tally_protocol::archive::{ArchivedSubmission, Entry, FrameReader};
 use tally_protocol::encoding::{decode, decode_versioned, encode, encode_versioned};
 use tally_protocol::*;
@@ -187,4 +187,53 @@ fn answers_survive_json() {
         ]
     );
     assert_eq!(Answers::try_from(response), Ok(answers));
+}
+
+fn create_decided_answers(receipts: &[Receipt]) -> Answers {
+    let create_item = |receipt: &Receipt| {
+        let (receipt, first) = (receipt.clone(), None);
+        (receipt.outcome.id, Answer::Decided { receipt, first })
+    };
+    Answers {
+        items: receipts.iter().map(create_item).collect(),
+        ..Default::default()
+    }
+}
+
+#[test]
+fn compact_answers_repeat_no_certificate_of_the_previous_receipt() {
+    let mut receipts = create_receipts(&create_committee(4, 3))[..4].to_vec();
+    receipts.push(create_receipts(&create_committee(7, 5)).remove(0));
+    receipts.push(receipts[0].clone());
+    let mut answers = create_decided_answers(&receipts);
+    answers.items.insert(1, (ItemId([9; 32]), Answer::Unknown));
+    let response = AnswersResponse::new(&answers, true);
+    let list_forms = |item: &ItemResponse| (item.receipt.is_some(), item.receipt_delta.is_some());
+    let (whole, delta, absent) = ((true, false), (false, true), (false, false));
+    assert_eq!(
+        Vec::from_iter(response.items.iter().map(list_forms)),
+        [whole, absent, delta, delta, delta, whole, whole]
+    );
+    let text = serde_json::to_string(&response).unwrap();
+    let response: AnswersResponse = serde_json::from_str(&text).unwrap();
+    assert_eq!(Answers::try_from(response), Ok(answers.clone()));
+    let text = serde_json::to_string(&AnswersResponse::from(&answers)).unwrap();
+    assert!(!text.contains("receipt_delta"));
+}
+
+#[test]
+fn receipt_delta_needs_a_previous_receipt_with_its_shared_digests() {
+    let receipts = create_receipts(&create_committee(4, 3));
+    let response = AnswersResponse::new(&create_decided_answers(&receipts[..2]), true);
+    let mut without_previous = response.clone();
+    without_previous.items.remove(0);
+    assert_error(Answers::try_from(without_previous), "follows no receipt");
+    for (path_length, shared_count) in [(2, 3_u8), (40, 33)] {
+        let (mut response, mut previous) = (response.clone(), receipts[0].clone());
+        previous.path = vec![Digest([0; 32]); path_length];
+        let delta = (previous.outcome, 1_u32, Vec::<Digest>::new(), shared_count);
+        response.items[0].receipt = Some(encode_base64(&previous));
+        response.items[1].receipt_delta = Some(encode_base64(&delta));
+        assert_error(Answers::try_from(response), "digests; expected at most");
+    }
 }
