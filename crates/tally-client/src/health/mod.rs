@@ -149,6 +149,18 @@ impl NodeHealth {
         std::iter::from_fn(choose_next).collect()
     }
 
+    /// Sorts `nodes`: the suitable ones first, and then by their round trips, with the unknown ones last.
+    pub fn sort_by_round_trip(&self, now: Duration, nodes: &mut [NodeId]) {
+        let table = self.lock();
+        nodes.sort_by_key(|node| {
+            let record = table.get_record(*node);
+            (
+                !record.is_suitable(now),
+                record.round_trip.unwrap_or(Duration::MAX),
+            )
+        });
+    }
+
     pub(crate) fn lock(&self) -> MutexGuard<'_, HealthTable> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

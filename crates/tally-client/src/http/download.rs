@@ -25,6 +25,8 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A proposal with more bytes is uploaded to one node at a time.
 const MAX_HEDGED_SIZE: usize = 64 << 10;
+/// From this size on, TCP's windows make an upload take over ten round trips, so it goes to a near node.
+const MIN_PROBED_SIZE: usize = 8 << 20;
 /// The bytes per second that the first delay and the timeout allow for.
 const EXPECTED_UPLOAD_RATE: f64 = 2e6;
 const MIN_UPLOAD_RATE: f64 = 32e3;
@@ -232,6 +234,9 @@ impl Client {
             }
         };
         let mut nodes = self.0.health.rank_nodes(self.now());
+        if bytes.len() >= MIN_PROBED_SIZE {
+            self.prefer_near_nodes(&mut nodes).await;
+        }
         nodes.sort_by_key(|node| get_penalty(*node));
         let mut queue = nodes.into_iter();
         let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::<ClientError>::new());

@@ -49,6 +49,8 @@ use crate::{
 };
 
 const MAX_ERROR_SIZE: usize = 64 << 10;
+/// A new connection and a status take this long at a round trip of 50 ms.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// Why a request to the committee failed.
 #[derive(Debug, thiserror::Error)]
@@ -409,6 +411,16 @@ impl Client {
             .await
             .into_status(self.committee());
         Ok(*status.map_err(|failure| ClientError::from_failure(node, failure))?)
+    }
+
+    /// Sorts the first weak quorum of the ranked `nodes` by their round trips, since one TCP connection
+    /// carries only a few MB in each. A demoted node is not among those, however near it is.
+    async fn prefer_near_nodes(&self, nodes: &mut [NodeId]) {
+        let candidate_count = nodes.len().min(self.committee().weak_quorum());
+        let candidates = &mut nodes[..candidate_count];
+        let probes = join_all(candidates.iter().map(|node| self.get_status(*node)));
+        _ = tokio::time::timeout(PROBE_TIMEOUT, probes).await;
+        self.0.health.sort_by_round_trip(self.now(), candidates);
     }
 
     /// Asks all nodes at once. A node that does not answer delays the reply by three seconds.

@@ -1,8 +1,8 @@
 //! The failover rules in the committee model. All times are simulated.
 
 use tally_client::{Call, Command, DeliveryOptions, NodeHealth, Operation, Response, Transfer};
-use tally_protocol::Reason;
 use tally_protocol::api::{ApiError, ErrorCode};
+use tally_protocol::{NodeId, Reason};
 
 use crate::fixture::{accept_items, create_offline_committee, create_submission};
 use crate::model::{Fault, Scenario, ms};
@@ -13,6 +13,24 @@ fn create_scenarios() -> [Scenario; 2] {
         is_client_shared,
         ..Scenario::new(200, ms(2_000))
     })
+}
+
+#[test]
+fn nodes_are_sorted_by_round_trip_before_unknown_and_unsuitable_ones() {
+    let health = NodeHealth::new(&create_offline_committee(), 0);
+    let create_request = |number| tally_client::Request {
+        node: NodeId(number),
+        call: Call::Status,
+        sent_at: ms(0),
+    };
+    for (number, answered_at) in [(1, 30), (3, 240), (4, 90)] {
+        health.handle_progress(ms(answered_at), &create_request(number), 0);
+    }
+    let failure = Response::Failed(String::new());
+    health.handle_response(ms(300), &create_request(1), &failure);
+    let mut nodes = [1, 2, 3, 4].map(NodeId);
+    health.sort_by_round_trip(ms(300), &mut nodes);
+    assert_eq!(nodes, [4, 3, 2, 1].map(NodeId));
 }
 
 #[test]

@@ -323,6 +323,7 @@ impl<T> Download<'_, T> {
         let (started_at, client) = (Instant::now(), self.client);
         let mut nodes = VecDeque::from(client.0.health.rank_nodes(client.now()));
         nodes.retain(|node| !self.request.excluded.contains(*node));
+        client.prefer_near_nodes(nodes.make_contiguous()).await;
         let run_copy = |index: usize, mut copy: PartialCopy<T>, queue: VecDeque<NodeId>| {
             let report_progress = move |progress| {
                 (self.copies).send_modify(|copies| _ = copies.insert(index, progress))
