@@ -1,8 +1,9 @@
-//! The clocks that the replica is given.
+//! The clocks that the replica is given, and the processor time of a thread.
 
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 pub use tally_protocol::get_wall_time;
 use tally_replica::Now;
 
@@ -13,4 +14,9 @@ pub(crate) fn get_now() -> Now {
         monotonic: ORIGIN.elapsed(),
         wall: get_wall_time(),
     }
+}
+
+/// Returns the processor time that this thread has used.
+pub(crate) fn get_thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }

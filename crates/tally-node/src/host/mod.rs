@@ -22,7 +22,7 @@ pub(crate) use self::rounds::run_machine;
 use crate::admin::ShardStatus;
 use crate::authenticator::Authenticator;
 use crate::backfill::{Backfill, Inventory};
-use crate::clock::get_now;
+use crate::clock::{get_now, get_thread_time};
 use crate::current_round::{CurrentRound, RoundBatches};
 use crate::firm::Firm;
 use crate::inbox::{ClientRequest, Inbox, Input};
@@ -34,6 +34,8 @@ use crate::succession::SuccessionProgress;
 use crate::transport::{FlushSchedule, PeerListener, PeerThread, Transport};
 use crate::workers::{WORKER_NICENESS, WorkerPool, Workers, lower_priority, spawn_thread};
 
+/// A step that uses more processor time than this is logged. Its duration also counts the waits for a core.
+const SLOW_STEP_TIME: Duration = Duration::from_millis(50);
 /// The longest sleep. It bounds how late the replica notices a step of the wall clock.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
 /// How often a shard's host updates [`Log::status`].
@@ -223,7 +225,8 @@ impl Host {
         loop {
             self.workers.release_memory();
             self.log.inbox.take_inputs(timeout, &mut inputs);
-            let start = get_now();
+            let (start, start_thread_time) = (get_now(), get_thread_time());
+            let input_count = inputs.len();
             for id in current.responders.remove_cancelled(start.monotonic) {
                 (current.replica).handle_event(start, Event::RequestCancelled(id));
             }
@@ -247,7 +250,9 @@ impl Host {
             if std::mem::replace(&mut was_overdue, is_overdue) != is_overdue {
                 (current.replica).handle_event(start, Event::ReadsStalled(is_overdue));
             }
-            let mut actions = current.replica.poll_actions(get_now());
+            let poll_start = get_now();
+            let mut actions = current.replica.poll_actions(poll_start);
+            let (poll_end, action_count) = (get_now().monotonic, actions.len());
             for action in &mut actions {
                 recent_batches.rewrite_action(current.batches.round, action);
             }
@@ -280,6 +285,20 @@ impl Host {
                 .metrics
                 .step_seconds
                 .observe((end - start.monotonic).as_secs_f64());
+            if end - start.monotonic > SLOW_STEP_TIME
+                && let processor_time = get_thread_time().saturating_sub(start_thread_time)
+                && processor_time > SLOW_STEP_TIME
+            {
+                tracing::info!(
+                    processor_ms = processor_time.as_millis(),
+                    input_count,
+                    input_ms = (poll_start.monotonic - start.monotonic).as_millis(),
+                    poll_ms = (poll_end - poll_start.monotonic).as_millis(),
+                    action_count,
+                    action_ms = (end - poll_end).as_millis(),
+                    "a step of the replica was slow"
+                );
+            }
             timeout = current
                 .replica
                 .next_wakeup()

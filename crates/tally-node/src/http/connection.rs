@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tally_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
@@ -15,6 +14,7 @@ use super::arrival::{Arrival, ArrivalClock};
 use super::frames::TableEntries;
 use super::table::{ConnectionId, Table};
 use super::{HttpError, HttpResult};
+use crate::clock::get_thread_time;
 
 /// On a busy machine, ordinary requests take up to this multiple of their estimated processor time.
 const TASK_WORK_DIVISOR: u32 = 3;
@@ -22,11 +22,6 @@ const TASK_WORK_DIVISOR: u32 = 3;
 tokio::task_local! {
     /// The connection that the task serves.
     static CURRENT_CONNECTION: Arc<Connection>;
-}
-
-/// Returns the processor time that this thread has used.
-fn get_thread_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 pub(super) struct Activity {
