@@ -9,6 +9,13 @@ export interface Stored<Value> {
 export const OTHER_TAB_MESSAGE =
   "Another tab has changed the saved data. Reload this page to continue.";
 
+class ConflictError extends Error {}
+
+/** Returns whether `error` or its cause is that of a write which another tab's has preceded. */
+export function isWriteConflict(error: unknown): boolean {
+  return error instanceof ConflictError || (error instanceof Error && isWriteConflict(error.cause));
+}
+
 const DATABASE_VERSION = 1;
 const STORE_NAME = "records";
 
@@ -83,7 +90,7 @@ export async function writeRecord(name: string, revision: number, value: unknown
         store.put(revision + 1, revisionName);
         store.put({ revision: revision + 1, value }, name);
       } else {
-        reject(new Error(OTHER_TAB_MESSAGE));
+        reject(new ConflictError(OTHER_TAB_MESSAGE));
       }
     };
     store.transaction.oncomplete = () => resolve(revision + 1);

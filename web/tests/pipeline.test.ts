@@ -28,6 +28,8 @@ let browser: Browser;
 
 before(async () => {
   await committee.start(4);
+  await committee.run("carrier init G --directory G");
+  await committee.run("exchange roster enrol G/enrolment.toml");
   const lanes = LANE_IDS.map((id) => `${id},Reno,City ${id},1000,10,1`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...lanes].join("\n"),
@@ -103,8 +105,8 @@ test("a further bid or a recovered one does not repeat an upload that is running
 });
 
 /**
- * Sends a bid on L11 as `carrier` in a tab whose uploads fail, and unlocks a second tab. That tab
- * sends a bid on L12. Returns both tabs, and the sizes of the second one's uploads.
+ * Sends a bid on L11 as `carrier` in a tab whose uploads fail, and unlocks a second tab. Returns both
+ * tabs, and the sizes of the second one's uploads.
  */
 async function openTabDuringUpload(carrier: string): Promise<[Page, Page, number[]]> {
   const firstTab = await openPage(browser, `${committee.pageUrl}#bid`);
@@ -157,6 +159,18 @@ test("a second tab takes over the receipts of an upload without a request", asyn
   for (const tab of [firstTab, secondTab]) await waitForBid(tab, "L11", "Accepted");
   assert.deepEqual(sizes, []);
   assert.deepEqual(await firstTab.getByRole("alert").allInnerTexts(), []);
+});
+
+test("a tab shows no error if another has saved during its upload", async () => {
+  const [firstTab, secondTab] = await openTabDuringUpload("G");
+  await reviewPrice(secondTab, "L12", "1850");
+  await waitForBid(secondTab, "L12", "Accepted");
+  await firstTab.unroute(/v1\/submissions/);
+  for (const tab of [firstTab, secondTab]) {
+    await waitForBid(tab, "L11", "Accepted");
+    await tab.getByRole("progressbar").waitFor({ state: "hidden" });
+    assert.deepEqual(await tab.getByRole("alert").allInnerTexts(), []);
+  }
 });
 
 test("a second tab takes over the upload of a suspended tab", async () => {

@@ -16,7 +16,7 @@ import {
   type Transfer,
 } from "tally-web";
 
-import { OTHER_TAB_MESSAGE } from "../database";
+import { OTHER_TAB_MESSAGE, isWriteConflict } from "../database";
 import { getLastResponseTime, runOperation, selectHomeShard } from "../http";
 import type { JobRunner } from "../jobs";
 import { UnpublishedDocumentError, readCopy } from "../loaded-round";
@@ -198,10 +198,7 @@ export class Session extends Observable {
    */
   async adoptSavedBook(shouldResume = false): Promise<void> {
     await this.#runExclusively(async () => {
-      const previous = this.#listLanes();
-      if (!(await this.#loadBook()) && !shouldResume) return;
-      this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#listLanes());
-      await this.#resumeDeliveries();
+      if ((await this.#adoptBook()) || shouldResume) await this.#resumeDeliveries();
     }).catch((error: unknown) => this.#showError(error));
   }
 
@@ -478,6 +475,12 @@ export class Session extends Observable {
       this.isComparisonPending &&= scope === "one_node";
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {
+      const savedBytes = this.#savedBytes;
+      if (isWriteConflict(error)) await this.adoptSavedBook();
+      if (this.#savedBytes !== savedBytes) {
+        await this.#runRecovery(scope);
+        return;
+      }
       this.recoveryError = `Bids from another device may be missing. ${formatError(error)}`;
       throw error;
     } finally {
@@ -556,6 +559,14 @@ export class Session extends Observable {
     return this.#savedBytes !== previous;
   }
 
+  /** Does `#loadBook` after the first load, and notes a change of the unsent prices. */
+  async #adoptBook(): Promise<boolean> {
+    const previous = this.#listLanes();
+    if (!(await this.#loadBook())) return false;
+    this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#listLanes());
+    return true;
+  }
+
   #revertBook(): void {
     this.#book.restore(this.round.core, this.identity, this.#savedBytes);
   }
@@ -579,8 +590,12 @@ export class Session extends Observable {
 
   async #resumeDeliveries(): Promise<void> {
     const lanes = this.#listLanes();
-    for (const kind of ["bid", "claim"] as const) {
-      if (lanes.some((lane) => isUndecided(lane[kind]))) await this.#startDeliveries(kind, false);
+    try {
+      for (const kind of ["bid", "claim"] as const)
+        if (lanes.some((lane) => isUndecided(lane[kind]))) await this.#startDeliveries(kind, false);
+    } catch (error) {
+      if (!isWriteConflict(error) || !(await this.#adoptBook())) throw error;
+      await this.#resumeDeliveries();
     }
   }
 
@@ -675,7 +690,8 @@ export class Session extends Observable {
       }
       await this.#writeBook();
     } catch (error) {
-      this.error = formatError(error);
+      // A tab that has saved since has loaded these items as undecided, and saves their verdicts.
+      if (!isWriteConflict(error)) this.error = formatError(error);
     }
     clearInterval(timer);
     this.deliveryCount--;
