@@ -176,6 +176,7 @@ def open_round(arguments: argparse.Namespace, client: ServiceClient, ids: list[s
     run_command(directory, "exchange", "roster", "enrol", "requests")
     write_lanes(directory / "lanes.csv", arguments.lanes, random.Random(arguments.seed))
     times = [f"--close=+{arguments.bidding_s}s", f"--claim-period={arguments.claim_s}s"]
+    times.append(f"--outage-hold={arguments.hold_s}s")
     options = ["--lanes=lanes.csv", "--award-rule=cheapest-first", *times]
     run_command(directory, "exchange", "create", f"--shards={arguments.shards}", *options)
 
@@ -238,6 +239,7 @@ def main() -> None:
         ("--bidding-s", 60, "the time until the close"),
         ("--lead-s", 15, "how long before the close the other carriers send"),
         ("--claim-s", 30, "the claim period"),
+        ("--hold-s", 600, "how long an outage at the close holds the result"),
         ("--seed", 1, "the seed of the lanes and prices"),
     ]:
         parser.add_argument(name, type=int, default=default, help=f"{description} [{default}]")

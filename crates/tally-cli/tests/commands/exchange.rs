@@ -131,6 +131,7 @@ fn dry_run_reports_the_errors_of_both_files_and_then_the_round() {
         (&round["carrier_count"], &round["close_time"]),
         (&json!(3), &json!(4_102_466_400_000u64))
     );
+    assert_eq!(round["outage_hold_ms"], 600_000);
     let wider = workspace.run_json(&format!("{command} --steps-per-element 3"), 0);
     assert_eq!([&round["bid_size"], &wider["bid_size"]], [2_944, 3_648]);
     workspace.assert_output(&command, 0, "Fri 2100-01-01 06:00:00 +00:00");

@@ -33,6 +33,7 @@ mod shard_faults;
 mod shards;
 mod sheets;
 mod size_limits;
+mod stalls;
 mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;

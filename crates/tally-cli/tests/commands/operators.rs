@@ -11,7 +11,7 @@ use serde_json::Value;
 use tally_node::NodeConfig;
 use tally_protocol::SigningKey;
 
-use crate::workspace::Workspace;
+use crate::workspace::{TIMEOUT, Workspace};
 
 const TALLY: &str = env!("CARGO_BIN_EXE_tally");
 
@@ -49,10 +49,7 @@ pub fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
         if let Some(value) = poll() {
             return value;
         }
-        assert!(
-            start.elapsed() < Duration::from_secs(90),
-            "the condition never held"
-        );
+        assert!(start.elapsed() < TIMEOUT, "the condition never held");
         std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -93,12 +93,14 @@ fn assert_archived_hold(workspace: &Workspace, close_time: &Value, end: &str) ->
 
 #[test]
 fn exchange_extends_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
     let extended = workspace.run_json("exchange extend --close +40s", 0);
     submit_bid(&workspace, "B");
-    let audit = assert_archived_hold(&workspace, &close_time, "extended");
+    let expected = workspace.wait_for_extended_close(&close_time, &extended["close_time"]);
+    let audit = workspace.run_json("round archive --round 1 --wait 2m", 0)["audit"].take();
+    assert_eq!(audit["holds"], expected);
     assert_eq!(audit["bid_count"], 2);
     assert!(audit["seal_time"].as_u64() > extended["close_time"].as_u64());
 }
@@ -143,7 +145,10 @@ fn release_that_no_node_approved_before_the_hold_expired_is_reported_as_expired(
 fn release_is_reported_as_adopted_if_the_round_ends_between_two_polls() {
     let mut workspace = prepare_workspace();
     let proxies = Proxies::start_committee(&mut workspace);
-    let close_time = create_round(&workspace, "--close +40s --claim-period 1s");
+    let close_time = create_round(
+        &workspace,
+        "--close +40s --outage-hold 10m --claim-period 1s",
+    );
     cause_hold(&mut workspace, &close_time);
     hide_statuses_until_the_end(&workspace, &proxies);
     let report = workspace.run_json("exchange release --round 1", 0);
@@ -152,7 +157,7 @@ fn release_is_reported_as_adopted_if_the_round_ends_between_two_polls() {
 
 #[test]
 fn exchange_releases_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     workspace.assert_output("exchange release", 1, "round 1 is not in an outage hold");
     submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
@@ -174,7 +179,7 @@ fn exchange_releases_a_held_round() {
 
 #[test]
 fn release_that_precedes_the_decision_leaves_the_hold_in_the_archive() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     (1..=4).for_each(|node| workspace.stop_node(node));
     sleep_past(&close_time);
     (1..=2).for_each(|node| workspace.restart_node(node));
@@ -200,7 +205,10 @@ fn repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round
         "lanes.csv",
         workspace.read_text("lanes.csv") + "M,x,y,100,10,2\n",
     );
-    create_round(workspace, "--close +40s --claim-period 15s");
+    create_round(
+        workspace,
+        "--close +40s --outage-hold 10m --claim-period 15s",
+    );
     let close_time = (get_wall_time().0 / 1_000 + 42) * 1_000;
     let close = jiff::Timestamp::from_millisecond(close_time as i64).unwrap();
     let lines = [
@@ -245,7 +253,7 @@ fn repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round
 
 #[test]
 fn repeated_release_does_not_end_the_hold_of_a_later_close() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     for node in 1..=4 {
         let mut config = workspace.load_config(node);
         config.policy.require_operator_approval = true;
@@ -286,7 +294,7 @@ fn repeated_release_does_not_end_the_hold_of_a_later_close() {
 fn known_issue_repeat_of_a_release_that_no_node_received_ends_a_later_hold() {
     let mut workspace = prepare_workspace();
     let proxies = Proxies::start_committee(&mut workspace);
-    let close_time = create_round(&workspace, "--close +40s");
+    let close_time = create_round(&workspace, "--close +40s --outage-hold 10m");
     cause_hold(&mut workspace, &close_time);
     proxies.intercept_requests(|_, uri| {
         (uri.path() == "/v1/proposals").then(|| StatusCode::BAD_GATEWAY.into_response())
@@ -307,7 +315,8 @@ fn known_issue_repeat_of_a_release_that_no_node_received_ends_a_later_hold() {
 #[test]
 #[should_panic(expected = "known issue: a release stays unknown after retention")]
 fn known_issue_repeated_release_stays_unknown_after_retention() {
-    let (mut workspace, close_time) = open_round("--close +40s --claim-period 1s");
+    let (mut workspace, close_time) =
+        open_round("--close +40s --outage-hold 10m --claim-period 1s");
     cause_hold(&mut workspace, &close_time);
     workspace.run_command("exchange release", 0);
     workspace.wait_for_round_everywhere(2);
@@ -323,7 +332,7 @@ fn known_issue_repeated_release_stays_unknown_after_retention() {
 
 #[test]
 fn exchange_cancels_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     cause_hold(&mut workspace, &close_time);
     workspace.run_command("exchange cancel --round 1 --reason Outage", 0);
     assert_archived_hold(&workspace, &close_time, "cancelled");
@@ -331,7 +340,8 @@ fn exchange_cancels_a_held_round() {
 
 #[test]
 fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
-    let (mut workspace, close_time) = open_round("--close +40s --claim-period 30s");
+    let (mut workspace, close_time) =
+        open_round("--close +40s --outage-hold 10m --claim-period 30s");
     let lose_quorum = |workspace: &mut Workspace| {
         (3..=4).for_each(|node| workspace.stop_node(node));
         (1..=2).for_each(|node| workspace.restart_node(node));
@@ -349,6 +359,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     });
     sleep_past(&close_time);
     (3..=4).for_each(|node| workspace.restart_node(node));
+    workspace.release_hold_after_stall(&close_time);
     let result = workspace.run_json("round result --wait 2m", 0);
     let status = workspace.wait_for_status(|status| {
         status["claim_deadline"].is_u64() && status["key_holder_count"] == 0
@@ -401,11 +412,13 @@ fn void_round(workspace: &Workspace, option: &str, other_option: &str) {
 
 #[test]
 fn void_after_shares_are_released_is_late_and_says_so() {
-    let (mut workspace, close_time) = open_round("--close +40s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 10m");
     submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
-    // The nodes state that they hold shares at the close, and so before they approve this.
+    // Nodes 1 to 3 must approve this, and they first state that they hold shares at the close.
+    workspace.stop_node(4);
     workspace.run_command("exchange withdraw-lane L --round 1 --reason Wrong", 0);
+    workspace.restart_node(4);
     lose_key_shares(&mut workspace);
     workspace
         .wait_for_status(|status| status["live_node_count"] == 4 && status["hold"].is_object());
@@ -479,6 +492,7 @@ fn restored_data_directories_do_not_reopen_an_ended_round() {
         copy_directory(data, backup);
     }
     (2..=3).for_each(|node| workspace.restart_node(node));
+    workspace.wait_for_status(|status| status["live_node_count"] == 3);
     submit_bid(&workspace, "B");
     workspace.wait_for_status(|status| status["round"] == 2 && status["live_node_count"] == 3);
 

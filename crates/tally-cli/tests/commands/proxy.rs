@@ -71,12 +71,10 @@ impl Proxies {
                 }
             }
         };
-        // A child that another test is starting can hold the reservation's probe until its `exec`.
-        let bind = || {
-            self.runtime
-                .block_on(tokio::net::TcpListener::bind(address))
-        };
-        let listener = crate::operators::wait_until(|| bind().ok());
+        let listener = (self
+            .runtime
+            .block_on(tokio::net::TcpListener::bind(address)))
+        .unwrap();
         let router = axum::Router::new().fallback(handle_request);
         self.runtime
             .spawn(async { axum::serve(listener, router).await });

@@ -3,16 +3,16 @@
 #![allow(clippy::unwrap_used, reason = "helper functions of tests")]
 
 use std::fs::File;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::SocketAddr;
 use std::process::Command;
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tally_node::{NodeConfig, get_wall_time};
+use tally_node::get_wall_time;
 
 use crate::operators::wait_until;
 use crate::rounds::prepare_exchange;
+use crate::stalls::{has_stalled, sum_metric};
 use crate::workspace::Workspace;
 
 const OUTAGE_MS: u64 = 8000;
@@ -41,26 +41,30 @@ fn sleep_until(time_ms: u64) {
     ));
 }
 
-fn get_metric(workspace: &Workspace, node: usize, series: &str) -> f64 {
-    let config = NodeConfig::load(&workspace.get_path(&format!("node-{node}.toml"))).unwrap();
-    let mut stream = TcpStream::connect(config.admin_listen.unwrap()).unwrap();
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-    let mut text = String::new();
-    stream.read_to_string(&mut text).unwrap();
-    let value = text.lines().find_map(|line| line.strip_prefix(series));
-    value.expect(series).trim().parse().unwrap()
+fn get_admin_address(workspace: &Workspace, node: usize) -> SocketAddr {
+    workspace.load_config(node).admin_listen.unwrap()
 }
 
-fn assert_outage_is_explained(report: &Value) {
+fn get_metric(workspace: &Workspace, node: usize, series: &str) -> f64 {
+    sum_metric(get_admin_address(workspace, node), series).expect(series)
+}
+
+/// With `has_other_pauses`, the machine has paused more nodes than the test.
+fn assert_outage_is_explained(report: &Value, has_other_pauses: bool) {
     let mut causes = report["causes"].as_array().unwrap().iter();
     let cause = causes.find(|cause| cause["kind"] == "lost_quorum");
     let cause = cause.unwrap_or_else(|| panic!("{report:#}"));
-    assert_eq!(cause["nodes"], json!([3, 4]), "{report:#}");
     let detail = cause["detail"].as_str().unwrap();
-    assert!(
-        detail.ends_with("down: node 3; paused: node 4"),
-        "{report:#}"
-    );
+    if has_other_pauses {
+        let is_named = detail.contains("down: node 3; paused: node") && detail.ends_with('4');
+        assert!(is_named, "{report:#}");
+    } else {
+        assert_eq!(cause["nodes"], json!([3, 4]), "{report:#}");
+        assert!(
+            detail.ends_with("down: node 3; paused: node 4"),
+            "{report:#}"
+        );
+    }
     assert!(
         cause["duration_ms"].as_u64() >= Some(OUTAGE_MS - 1000),
         "{report:#}"
@@ -90,7 +94,7 @@ fn lost_quorum_is_explained_after_the_round_has_ended_and_every_node_has_restart
     workspace.assert_output("round report", 0, "Round 1 has not closed");
     workspace.assert_output("round report --plot plot.svg", 2, "--plot needs");
 
-    sleep_until(close_ms - 1000);
+    sleep_until(close_ms - 10_000);
     workspace.stop_node(3);
     send_signal(&workspace, 4, "STOP");
     sleep_until(get_wall_time().0.max(close_ms) + OUTAGE_MS);
@@ -124,9 +128,10 @@ fn lost_quorum_is_explained_after_the_round_has_ended_and_every_node_has_restart
     });
     wait_until(|| has_warning("log-4", "the process did not run"));
 
+    let has_other_pauses = (1..=3).any(|node| has_stalled(get_admin_address(&workspace, node)));
     (1..=4).for_each(|node| workspace.restart_node(node));
     workspace.wait_for_status(|status| status["live_node_count"] == 4);
-    assert_outage_is_explained(&workspace.run_json("round report", 0));
+    assert_outage_is_explained(&workspace.run_json("round report", 0), has_other_pauses);
     workspace.assert_output("round report --round 1 --plot plot.svg", 0, "xxxx");
     assert!(
         workspace

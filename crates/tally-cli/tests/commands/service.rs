@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use crate::carrier::{list_field, open_round_with_lanes};
 use crate::operators::wait_until;
 use crate::succession::run_first_round;
-use crate::workspace::Workspace;
+use crate::workspace::{TIMEOUT, Workspace};
 
 const CARRIER_IDS: [&str; 5] = ["A", "B", "C", "D", "E"];
 const BIDS_PATH: &str = "/v1/rounds/{round}/carriers/{carrier_id}/bids";
@@ -83,7 +83,7 @@ impl Service {
             token: workspace.read_text("service/token").trim().to_owned(),
             client: reqwest::Client::builder()
                 .no_proxy()
-                .timeout(Duration::from_secs(120))
+                .timeout(TIMEOUT)
                 .build()
                 .expect("a client"),
             runtime: Runtime::new().expect("a runtime"),
@@ -160,10 +160,7 @@ impl Service {
         (round, carrier_id, kind): (u64, Option<&str>, &str),
         is_expected: impl Fn(&Value) -> bool,
     ) -> Value {
-        let (deadline, mut events) = (
-            Instant::now() + Duration::from_secs(120),
-            Vec::<Value>::new(),
-        );
+        let (deadline, mut events) = (Instant::now() + TIMEOUT, Vec::<Value>::new());
         loop {
             let is_match = |event: &&Value| {
                 event["carrier_id"].as_str() == carrier_id
@@ -557,6 +554,7 @@ pub fn run_example_week(workspace: &mut Workspace, shard_count: u8) {
             workspace.get_path("week"),
         ])
         .args(["--carriers=12", "--lanes=8", "--bids=4", "--bidding-s=40"])
+        .arg("--hold-s=5")
         .arg(format!("--listen={address}"))
         .arg(format!("--shards={shard_count}"))
         .env(

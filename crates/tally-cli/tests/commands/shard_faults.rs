@@ -26,7 +26,7 @@ struct ShardedRound {
 }
 
 impl ShardedRound {
-    fn open() -> Self {
+    fn open(outage_hold: &str) -> Self {
         let mut workspace = Workspace::new();
         let mut create_addresses = || {
             let [peer, api, admin] = workspace.reserve_addresses();
@@ -61,13 +61,14 @@ impl ShardedRound {
             carriers,
             close_time_ms: 0,
         };
-        round.create_round();
+        round.create_round(outage_hold);
         round
     }
 
-    fn create_round(&mut self) {
-        let line = "exchange create --lanes lanes.csv --close +40s --shards 2 --min-bids 4";
-        self.close_time_ms = get_close_time_ms(&self.workspace.run_json(line, 0));
+    fn create_round(&mut self, outage_hold: &str) {
+        let terms = format!("--close +40s --shards 2 --min-bids 4 --outage-hold {outage_hold}");
+        let line = format!("exchange create --lanes lanes.csv {terms}");
+        self.close_time_ms = get_close_time_ms(&self.workspace.run_json(&line, 0));
     }
 
     /// Submits the bid of one more carrier of each shard, and checks that it is accepted.
@@ -154,7 +155,7 @@ fn enrol_carriers(workspace: &Workspace) -> [Vec<String>; 2] {
 
 #[test]
 fn extension_reopens_a_shard_that_was_down_when_it_was_adopted() {
-    let mut round = ShardedRound::open();
+    let mut round = ShardedRound::open("10m");
     round.submit_in_each_shard();
     round.stop_second_shard();
     round.workspace.run_command("exchange extend --by 40s", 0);
@@ -172,7 +173,7 @@ fn extension_reopens_a_shard_that_was_down_when_it_was_adopted() {
 
 #[test]
 fn extension_at_the_close_reopens_every_shard_or_none() {
-    let mut round = ShardedRound::open();
+    let mut round = ShardedRound::open("5s");
     (0..2).for_each(|_| round.submit_in_each_shard());
     for ids in &round.carriers {
         let line = format!(
@@ -201,23 +202,22 @@ fn extension_at_the_close_reopens_every_shard_or_none() {
 
 #[test]
 fn outage_of_one_shard_holds_the_round_and_an_extension_reopens_every_shard() {
-    let mut round = ShardedRound::open();
+    let mut round = ShardedRound::open("10m");
     round.submit_in_each_shard();
     round.stop_second_shard_across_close();
     round.start_second_shard();
     (round.workspace).wait_for_status(|status| status["hold"].is_object());
-    round
-        .workspace
-        .run_command("exchange extend --close +40s", 0);
+    let extended = round.workspace.run_json("exchange extend --close +40s", 0);
     round.submit_in_each_shard();
+    let first_close = json!(round.close_time_ms);
+    let expected = (round.workspace).wait_for_extended_close(&first_close, &extended["close_time"]);
     round.assert_counted(4);
-    let expected = json!([{ "close_time": round.close_time_ms, "end": "extended" }]);
     assert_eq!(round.audit_archive()["holds"], expected);
 }
 
 #[test]
 fn cancellation_ends_a_round_in_which_only_one_shard_reached_the_close() {
-    let mut round = ShardedRound::open();
+    let mut round = ShardedRound::open("10m");
     let carriers = round.carriers.clone();
     (0..2).for_each(|_| round.submit_in_each_shard());
     round.stop_second_shard_across_close();
@@ -229,13 +229,13 @@ fn cancellation_ends_a_round_in_which_only_one_shard_reached_the_close() {
     // The processes that missed the cancellation serve the next round.
     round.workspace.wait_for_round_everywhere(2);
     round.carriers = carriers;
-    round.create_round();
+    round.create_round("10m");
     round.submit_in_each_shard();
 }
 
 #[test]
 fn cancellation_at_the_seal_leaves_the_whole_result_or_none() {
-    let mut round = ShardedRound::open();
+    let mut round = ShardedRound::open("5s");
     (0..2).for_each(|_| round.submit_in_each_shard());
     round.sleep_until(Manifest::DEFAULT_GRACE_MS.into());
     let mut command = (round.workspace).create_command("exchange cancel --round 1 --reason Late");

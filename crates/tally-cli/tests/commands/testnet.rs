@@ -20,21 +20,21 @@ empty,A,D,1,1,1
 
 /// Each row, and its expected reason or `accepted`.
 const BIDS: [(&str, &str); 18] = [
-    ("-5000,a,007,99,valid", "accepted"),
-    ("-5000,b,007,100.51,valid", "accepted"),
-    ("-5000,a,007,200,valid", "duplicate"),
-    ("-5000,a,thin,5,valid", "accepted"),
-    ("-5000,c,007,100,invalid_proof", "invalid_proof"),
-    ("-5000,c,007,227.5,valid", "accepted"),
-    ("-5000,c,007,227.5,resend", "accepted"),
-    ("-4900,d,007,227.51,valid", "accepted"),
-    ("-4900,e,007,,valid", "accepted"),
-    ("-4800,a,short,1,valid", "accepted"),
-    ("-4800,b,short,1,valid", "accepted"),
-    ("-4800,c,short,1,valid", "accepted"),
-    ("-4800,d,short,1,valid", "accepted"),
-    ("-4800,e,short,2,valid", "accepted"),
-    ("-4700,f,thin,3,invalid_proof", "invalid_proof"),
+    ("-15000,a,007,99,valid", "accepted"),
+    ("-15000,b,007,100.51,valid", "accepted"),
+    ("-15000,a,007,200,valid", "duplicate"),
+    ("-15000,a,thin,5,valid", "accepted"),
+    ("-15000,c,007,100,invalid_proof", "invalid_proof"),
+    ("-15000,c,007,227.5,valid", "accepted"),
+    ("-15000,c,007,227.5,resend", "accepted"),
+    ("-14900,d,007,227.51,valid", "accepted"),
+    ("-14900,e,007,,valid", "accepted"),
+    ("-14800,a,short,1,valid", "accepted"),
+    ("-14800,b,short,1,valid", "accepted"),
+    ("-14800,c,short,1,valid", "accepted"),
+    ("-14800,d,short,1,valid", "accepted"),
+    ("-14800,e,short,2,valid", "accepted"),
+    ("-14700,f,thin,3,invalid_proof", "invalid_proof"),
     ("200,f,007,100,valid", "late"),
     ("300,b,007,100.51,resend", "accepted"),
     ("300,a,007,200,resend", "duplicate"),
@@ -96,9 +96,9 @@ fn assert_expected_outputs(workspace: &Workspace) {
 #[test]
 fn upload_that_nodes_read_after_the_close_counts_by_its_arrival() {
     let workspace = Workspace::new();
-    write_workload(&workspace, "-1500,pause,1-4,\n200,resume,1-4,\n");
-    let rows = (0..40).map(|index| format!("-5000,early-{index},007,100,valid\n"));
-    let rows = String::from_iter(rows) + "-1000,a,007,99,valid\n";
+    write_workload(&workspace, "-4500,pause,1-4,\n200,resume,1-4,\n");
+    let rows = (0..40).map(|index| format!("-15000,early-{index},007,100,valid\n"));
+    let rows = String::from_iter(rows) + "-4000,a,007,99,valid\n";
     workspace.write_file(
         "bids.csv",
         format!("send_at_ms,carrier_id,lane_id,price,kind\n{rows}"),
@@ -151,10 +151,9 @@ fn replay_declares_the_bids_of_every_shard() {
 
 fn assert_declarations_are_checked(layout: &str) {
     let workspace = Workspace::new();
-    let options =
-        "--bids 300 --carriers 30 --lanes 10 --max-demand 10 --duration-ms 1000 --lead-ms 0";
+    let options = "--bids 300 --carriers 30 --lanes 10 --max-demand 10 --duration-ms 1000 --lead-ms 0 --margin-ms 10000";
     workspace.run_command(&format!("testnet generate . {options}"), 0);
-    let options = "--declare-ms 500 --non-declarer-percent 10 --claim-period-ms 15000";
+    let options = "--declare-ms 500 --non-declarer-percent 10 --claim-period-ms 30000";
     workspace.run_command(
         &format!("testnet replay . --output run {LOCAL_COMMITTEE} {layout} {options}"),
         0,
@@ -173,7 +172,7 @@ fn assert_declarations_are_checked(layout: &str) {
 #[test]
 fn separate_clients_get_the_same_outcomes_and_the_result_after_a_node_fails() {
     let workspace = Workspace::new();
-    write_workload(&workspace, "-5500,kill,1,\n");
+    write_workload(&workspace, "-15500,kill,1,\n");
     let clients = "--clients separate --uplink-kbit 1000-5000 --idle-pages 14";
     let summary = workspace.run_json(
         &format!("testnet replay . --output run {LOCAL_COMMITTEE} {clients}"),
@@ -195,7 +194,7 @@ fn separate_clients_get_the_same_outcomes_and_the_result_after_a_node_fails() {
 #[test]
 fn rolled_back_node_completes_the_quorum() {
     let workspace = Workspace::new();
-    let faults = "-5500,snapshot,1,\n-5500,slow,3,100\n-1000,kill,1,\n-900,rollback,1,\n\
+    let faults = "-15500,snapshot,1,\n-15500,slow,3,100\n-1000,kill,1,\n-900,rollback,1,\n\
                   -500,pause,2,\n1000,partition,3|4,\n2000,heal,,\n7000,restart,1,\n";
     write_workload(&workspace, faults);
     let summary = workspace.run_json(
@@ -209,7 +208,7 @@ fn rolled_back_node_completes_the_quorum() {
 #[test]
 fn nothing_is_published_without_a_quorum() {
     let workspace = Workspace::new();
-    write_workload(&workspace, "-100,pause,1 leader,\n");
+    write_workload(&workspace, "-5000,pause,1 leader,\n");
     let summary = workspace.run_json("testnet replay . --output run --nodes 4 --rtt-ms 0", 0);
     assert_eq!(
         (&summary["liveness"], &summary["close_to_closed_set_ms"]),

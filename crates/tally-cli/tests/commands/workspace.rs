@@ -12,10 +12,14 @@ use tally_node::NodeConfig;
 use tally_testnet::local::{ReservedPort, reserve_ports};
 use tempfile::TempDir;
 
+/// Only a failing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(300);
+
 pub struct Workspace {
     directory: TempDir,
     pub nodes: Vec<Child>,
-    ports: Vec<ReservedPort>,
+    /// The peer, API and admin ports of each possible node.
+    pub ports: Vec<[ReservedPort; 3]>,
 }
 
 impl Workspace {
@@ -51,7 +55,8 @@ impl Workspace {
         );
     }
 
-    /// `line` is split at spaces.
+    /// `line` is split at spaces. A stall of the machine near a close is an outage, so a new round
+    /// gets an outage hold that expires after 5 s, unless `line` has another.
     pub fn create_command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tally"));
         for (name, _) in
@@ -64,6 +69,12 @@ impl Workspace {
             .env("TZ", "UTC")
             .stdin(Stdio::null())
             .args(line.split(' '));
+        if line.contains("exchange create")
+            && !line.contains("--outage-hold")
+            && !line.contains("--dry-run")
+        {
+            command.args(["--outage-hold", "5s"]);
+        }
         command
     }
 
@@ -108,9 +119,9 @@ impl Workspace {
 
     /// Returns a node's peer, API and admin addresses, which stay reserved for this workspace.
     pub fn reserve_addresses(&mut self) -> [SocketAddr; 3] {
-        let ports = reserve_ports(3).expect("three free ports");
-        let addresses = std::array::from_fn(|index| ports[index].address);
-        self.ports.extend(ports);
+        let ports = [(); 3].map(|()| reserve_ports(1).expect("a free port").remove(0));
+        let addresses = ports.each_ref().map(|port| port.address);
+        self.ports.push(ports);
         addresses
     }
 
@@ -201,7 +212,7 @@ impl Workspace {
     /// Repeats the command `line` until its output satisfies `predicate`, and returns that output.
     #[track_caller]
     pub fn wait_for_json(&self, line: &str, predicate: impl Fn(&Value) -> bool) -> Value {
-        let deadline = Instant::now() + Duration::from_secs(120);
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             let output = self
                 .create_command(&format!("--json {line}"))

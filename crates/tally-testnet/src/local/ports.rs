@@ -5,8 +5,9 @@
 //! kernel's ephemeral range, so no outgoing connection takes one while its node is down.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 /// The ports to choose from if the ephemeral range is Linux's default, or unknown.
@@ -40,9 +41,13 @@ pub struct ReservedPort {
 pub fn reserve_ports(count: usize) -> io::Result<Vec<ReservedPort>> {
     let text = std::fs::read_to_string(EPHEMERAL_RANGE_PATH).unwrap_or_default();
     let range = select_ports(&text).unwrap_or(DEFAULT_PORTS);
-    // Starting at an offset keeps a finished testnet's clients away from the next one's nodes.
-    let offset = std::process::id() as usize * 131 % range.len();
-    let candidates = range.clone().cycle().skip(offset).take(range.len());
+    // No process reuses a port soon, so a finished testnet's clients do not reach the next one's nodes.
+    static CANDIDATE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let candidates = range.clone().map(|_| {
+        let index =
+            std::process::id() as usize * 131 + CANDIDATE_COUNT.fetch_add(1, Ordering::Relaxed);
+        range.start + (index % range.len()) as u16
+    });
     let ports: Vec<_> = candidates.filter_map(reserve_port).take(count).collect();
     if ports.len() < count {
         return Err(io::Error::other(format!(
@@ -55,7 +60,10 @@ pub fn reserve_ports(count: usize) -> io::Result<Vec<ReservedPort>> {
 fn reserve_port(port: u16) -> Option<ReservedPort> {
     let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
     let reservation = UdpSocket::bind(address).ok()?;
-    TcpListener::bind(address).ok()?;
+    // A child process has a copy of the probe until its `exec`. One that listened would block the port.
+    let probe = tokio::net::TcpSocket::new_v4().ok()?;
+    probe.set_reuseaddr(cfg!(unix)).ok()?;
+    probe.bind(address).ok()?;
     Some(ReservedPort {
         address,
         _reservation: reservation,
@@ -72,6 +80,15 @@ mod tests {
         assert_eq!(select_ports("16384\t32767\n"), Some(3_616..16_384));
         assert_eq!(select_ports("1024 50000"), Some(50_001..62_768));
         assert_eq!([select_ports("1024 65535"), select_ports("")], [None, None]);
+    }
+
+    #[test]
+    fn released_port_is_not_the_next_one_and_listening_port_is_skipped() {
+        let address = reserve_ports(1).unwrap()[0].address;
+        let next = reserve_ports(1).unwrap()[0].address;
+        assert_ne!(next, address);
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        assert!(reserve_port(listener.local_addr().unwrap().port()).is_none());
     }
 
     #[test]
