@@ -379,3 +379,8 @@ I suspected TCP. But `ss` showed congestion windows of over 5 MB and no unsent b
 With five nodes paused, the quorum needs a slowed one as soon as another lags, and at least three did, by 140,000 to 520,000 proofs at the close. From 2 s before the close until 10 s after it, the nodes decided 10,600 bids a second.
 
 The 24 bids were the ends of two uploads. One went to a slowed node and stayed there. The other, on 1.1 Mbit/s, left a paused node after 0.47 s, and still ended after the close.
+
+## The eighth question
+
+Does a node that probes a longer round trip keep receiving batches when it is slowed in Marketplace's burst? On 2 vCPUs, does Last-second still lose bids under faults beside generators that do not starve,
+and what do smaller receipts gain in Thursday's declarations? That needs the seventh question's cluster for one run, and then the fifth's.
