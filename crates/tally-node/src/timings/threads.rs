@@ -6,6 +6,8 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 /// The times of one thread.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct ThreadTimes {
@@ -56,8 +58,13 @@ fn read_ticks() -> Option<[u64; 2]> {
 }
 
 impl CpuMeter {
-    /// Returns the usage since the last call.
+    /// Returns the usage since the last measurement, or none while another node in this process measures.
     pub fn take_usage(&mut self) -> CpuUsage {
+        // Each node reads the threads of all nodes, so hundreds of them would saturate every core.
+        static MEASUREMENT: Mutex<()> = Mutex::new(());
+        let Some(_guard) = MEASUREMENT.try_lock() else {
+            return CpuUsage::default();
+        };
         let (mut previous, mut usage) = (std::mem::take(&mut self.threads), CpuUsage::default());
         for entry in fs::read_dir("/proc/self/task")
             .into_iter()
