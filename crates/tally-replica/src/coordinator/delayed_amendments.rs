@@ -1,5 +1,5 @@
-//! Gives an extension or a withdrawal its chance after the close, if only the lack of a quorum kept
-//! it out of the log (replication.md, section 5.3).
+//! Gives an extension, a withdrawal or a cancellation its chance after the close, if only the lack of
+//! a quorum kept it out of the log (replication.md, section 5.3).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -22,7 +22,7 @@ pub(super) fn is_amendment(motion: &Motion) -> bool {
 
 #[derive(Default)]
 pub(super) struct DelayedAmendments {
-    /// The amendments that this node stored before the close.
+    /// The amendments and cancellations that this node stored before the close.
     timely_digests: BTreeSet<Digest>,
     /// The monotonic time at which the node was last synchronized.
     synchronized_at: Option<Duration>,
@@ -35,7 +35,8 @@ impl DelayedAmendments {
     /// Takes any record that is synced while the set of `deadline` is open.
     pub fn add_record(&mut self, context: &Context, deadline: Deadline, record: &Signed<Record>) {
         if let RecordBody::Propose(signed) = &record.statement.body
-            && is_amendment(&signed.proposal.motion)
+            && let motion = &signed.proposal.motion
+            && (is_amendment(motion) || matches!(motion, Motion::Cancel { .. }))
             && signed.proposal.round == context.round
             && deadline.kind == ItemKind::Bid
             && context.get_time() < deadline.time

@@ -262,6 +262,20 @@ fn extension_and_cancellation_race_the_close() {
     }
 }
 
+/// Every shard has sealed when the coordinators regain their quorum.
+#[test]
+fn cancellation_that_is_pending_through_an_outage_of_the_coordinators_is_adopted() {
+    let pause = Fault::Pause(select_nodes(1..=3));
+    let counts = run_cases(0..6, |seed| {
+        let scenario = create_scenario(seed, 7, 5, 2);
+        let mut scenario = add_fault(scenario, COORDINATOR, -7_000..4_000, pause.clone());
+        scenario.rounds[0].cancellation_ms = Some(-5_000);
+        let report = run_to_end(&scenario);
+        (report.cancellation_count, report.get_time(Shares))
+    });
+    assert_eq!(counts, [(1, None); 6]);
+}
+
 #[test]
 fn round_can_be_cancelled_while_one_shard_is_split() {
     let mut scenario = create_split(6);
