@@ -141,8 +141,12 @@ pub fn summarize_awards(rows: &[AwardRow]) -> String {
         let selected = rows.iter().filter(|row| row.status == status);
         selected.map(|row| u64::from(row.count)).sum::<u64>()
     });
-    let mut known =
-        format!("{awarded} awarded, {unsuccessful} lost the draw, and a shortfall of {shortfall}");
+    // A public count assumes that every bidder without a declaration said yes.
+    let is_public = rows.iter().all(|row| row.carrier_id.is_none());
+    let bound = if is_public { "at least " } else { "" };
+    let mut known = format!(
+        "{awarded} awarded, {bound}{unsuccessful} lost the draw, and a shortfall of {shortfall}"
+    );
     if provisional > 0 {
         known += &format!("; {provisional} more are awarded unless their lane is re-listed");
     }

@@ -63,6 +63,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
     );
     let summary = "2 awarded, 1 lost the draw, and a shortfall of 1; 3 more are awarded unless";
     workspace.assert_output("round awards --wait 2m", 0, summary);
+    workspace.assert_output("round awards --public", 0, "awarded, at least ");
     workspace.assert_output(
         "carrier claim --directory D",
         1,
