@@ -2,12 +2,12 @@ use std::ops::RangeInclusive;
 
 use rand_core::SeedableRng;
 use tally_protocol::api::Phase;
-use tally_protocol::{RoundStatus, StatusCertificate};
+use tally_protocol::{ItemKind, Record, RecordBody, RoundStatus, StatusCertificate};
 
 use super::fixture::*;
 use super::*;
-use crate::harness::{Harness, ROUND, derive_key};
-use crate::{Directory, Heartbeat, SummaryStatement};
+use crate::harness::{Harness, ROUND, create_digest, derive_key};
+use crate::{BatchId, Directory, Heartbeat, SummaryStatement};
 
 const SHARD: ShardIndex = ShardIndex(1);
 
@@ -286,6 +286,42 @@ fn certified_claim_deadline_extends_this_shard_but_not_its_report() {
         Some(certified_deadline)
     );
     assert!(report.status.claim_deadline <= Some(own_deadline));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sealed shard ignores the certified claim deadline")]
+fn known_issue_certified_claim_deadline_reopens_a_sealed_shard() {
+    let mut node = ShardNode::start(0);
+    let own_deadline = node.now.wall + Duration::from_millis(CLAIM_PERIOD_MS);
+    (node.replica.shard).apply_directive(Directive::OpenClaims(own_deadline));
+    node.advance_time(CLAIM_PERIOD_MS + 5_000, PEERS);
+    for signer in 2..=15 {
+        let body = RecordBody::DatedSeal {
+            kind: ItemKind::Claim,
+            deadline: own_deadline,
+            time: node.now.wall,
+        };
+        let seal = sign(
+            node.round.committee(),
+            signer,
+            Record { round: ROUND, body },
+        );
+        let (kind, digest) = (None, create_digest(signer.into()));
+        let position = (1, BatchId { kind, digest });
+        (node.replica.shard).apply_record(&node.replica.context, position, &seal);
+    }
+    let certified_deadline = node.now.wall + Duration::from_secs(30);
+    let status = node.create_claiming_status(certified_deadline);
+    node.receive_report(ControlReport {
+        certificate: Part(Some(node.certify_status(2..=8, status))),
+        ..ControlReport::default()
+    });
+    let close = node.replica.get_report().close.expect("claims are open");
+    assert!(close.is_sealed);
+    assert_eq!(
+        close.admission_end, certified_deadline,
+        "known issue: a sealed shard ignores the certified claim deadline"
+    );
 }
 
 #[test]
