@@ -252,6 +252,10 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
     carrier = session.lock_carrier()?;
     check_offers(&session, &carrier, &offers)?;
     encrypt_offers(&session, &mut carrier, &offers, false, output)?;
+    if session.is_current() && session.round.shard_count().get() > 1 {
+        session.runtime.block_on(session.client.load_placements());
+        session.save_placements();
+    }
     let preview = Preview::new(&session, &carrier, &offers);
     output.print_result(&preview, || {
         preview.format_text(&session)

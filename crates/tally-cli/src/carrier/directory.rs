@@ -6,6 +6,7 @@
 //! | `enrolment.toml` | The public enrolment request |
 //! | `rounds/COMMITTEE-ROUND.round` | The certified manifest and keys, verified on every read |
 //! | `rounds/COMMITTEE-ROUND.entry` | The carrier's roster entry |
+//! | `rounds/COMMITTEE-ROUND.placements` | The firms' machines, verified on every read |
 //! | `rounds/COMMITTEE-ROUND.ending` | The certified ending |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
 //! | `rounds/COMMITTEE-ROUND.offers` | The lanes and steps of a confirmed sheet, until the book has them |
@@ -189,6 +190,15 @@ impl Directory {
         entry: &RosterEntry,
     ) -> anyhow::Result<()> {
         self.save_file(round, "entry", &encode_versioned(entry))
+    }
+
+    /// Returns the placements that were saved for the latest round, unverified.
+    pub fn read_placements(&self, committee: &Committee) -> Option<Vec<u8>> {
+        let round = self
+            .list_rounds(committee, "placements")
+            .into_iter()
+            .max()?;
+        fs::read(self.get_round_path(committee, round, "placements")).ok()
     }
 
     /// Returns the saved ending of `round`, unverified.

@@ -235,7 +235,12 @@ fn run_delivery(
             reports = show_progress, if !session.is_watched => reports,
         }
     });
-    save_verdicts(session, carrier, kind, &reports, output)
+    save_verdicts(session, carrier, kind, &reports, output)?;
+    // The service keeps the placements in its memory.
+    if !session.is_watched {
+        session.save_placements();
+    }
+    Ok(())
 }
 
 /// Adds the verdicts of a [`Delivery`] of this `kind` to the book, and saves it.

@@ -270,6 +270,9 @@ impl Session {
             runtime: Arc::new(create_runtime()?),
             output: *output,
         };
+        if let Some(bytes) = loader.directory.read_placements(loader.client.committee()) {
+            loader.client.add_placements(&bytes);
+        }
         if let Ok(key) = loader.directory.read_key() {
             loader.client.guess_home_shard(&key.public_key());
         }
@@ -363,6 +366,19 @@ impl Session {
 
     pub fn save_book(&self, carrier: &Carrier) -> anyhow::Result<()> {
         self.directory.save_book(&self.round, &carrier.book)
+    }
+
+    /// Saves the firms' machines, so that a later command reaches them without a coordinator. It
+    /// ignores a failure, since the nodes can supply them again.
+    pub fn save_placements(&self) {
+        let placements = self.client.copy_placements();
+        let (bytes, committee) = (placements.encode(), self.client.committee());
+        if self.round.shard_count().get() > 1
+            && placements.iter().next().is_some()
+            && self.directory.read_placements(committee).as_ref() != Some(&bytes)
+        {
+            _ = self.directory.save_file(&self.round, "placements", &bytes);
+        }
     }
 
     /// Returns whether the status says that the session's round is the committee's current one.

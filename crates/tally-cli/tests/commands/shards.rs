@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::process::{Child, Stdio};
 
 use serde_json::json;
 use tally_protocol::key_file::create_key_file;
-use tally_protocol::{ShardIndex, SigningKey};
+use tally_protocol::{Committee, Member, Placements, ShardIndex, SigningKey};
 
 use crate::awards::{list_outcomes, run_as_carriers};
 use crate::carrier::list_field;
@@ -65,6 +66,30 @@ fn write_carriers_and_lanes(workspace: &Workspace) {
     workspace.write_file("lanes.csv", format!("{header}\n{lanes}"));
 }
 
+/// Bids as carrier E, whose shard is on each firm's second machine, while no coordinator answers.
+fn submit_without_coordinators(workspace: &Workspace) {
+    let text = fs::read_to_string(workspace.get_path("committee.toml")).expect("a file");
+    let committee = Committee::from_toml(&text).expect("it is valid");
+    let name = format!("E/rounds/{:.12}-1.placements", committee.id());
+    workspace.wait_for_json("carrier prepare E.csv --directory E", |_| {
+        let mut placements = Placements::default();
+        let bytes = fs::read(workspace.get_path(&name)).unwrap_or_default();
+        placements.merge(&committee, &bytes).is_ok() && placements.iter().count() == 4
+    });
+    let silent_listener = TcpListener::bind("127.0.0.1:0").expect("a port");
+    let silent_url = format!(
+        "http://{}\"",
+        silent_listener.local_addr().expect("it is bound")
+    );
+    let replace_url =
+        |text: String, member: &Member| text.replace(&format!("{}\"", member.api_url), &silent_url);
+    let text = committee.file().members.iter().fold(text, replace_url);
+    assert_eq!(text.matches(&silent_url).count(), 4);
+    workspace.write_file("unreachable.toml", text);
+    let line = "carrier submit --round 1 --committee unreachable.toml --directory E";
+    assert_eq!(workspace.run_json(line, 0)["accepted_count"], 2);
+}
+
 fn run_week(process_count: usize) {
     let workspace = Workspace::new();
     write_carriers_and_lanes(&workspace);
@@ -74,6 +99,9 @@ fn run_week(process_count: usize) {
     assert_eq!(round["shard_count"], SHARD_COUNT);
     workspace.write_file("late.csv", "lane_id,price\nL9,1200\n");
     workspace.keep_round_open(|| {
+        if process_count == 2 {
+            submit_without_coordinators(&workspace);
+        }
         run_as_carriers(&workspace, "submit %.csv", &CARRIER_IDS);
         workspace.run_command("carrier prepare late.csv --directory B", 0);
         workspace.wait_for_status(|status| status["accepted_bid_count"] == 12);

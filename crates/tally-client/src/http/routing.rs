@@ -118,6 +118,16 @@ impl Client {
         self.lock_router().guess_home_shard(key, &self.0.health);
     }
 
+    /// Adds the newer placements in `bytes`, a result of [`Placements::encode`] that may be damaged.
+    pub fn add_placements(&self, bytes: &[u8]) {
+        self.lock_router().add_placements(bytes, &self.0.health);
+    }
+
+    /// Returns the firms' verified placements, without a request.
+    pub fn copy_placements(&self) -> Placements {
+        self.lock_router().placements().clone()
+    }
+
     /// Makes this client talk to the machines that run the shard of the carrier with `key`, so that
     /// its connections are the ones that an upload needs. A pooled client has no home shard.
     pub fn select_home_shard(&self, round: &VerifiedRound, key: &PublicKey) {
@@ -146,7 +156,7 @@ impl Client {
         let document = self.lock_router().start_refresh(self.now());
         let add = |bytes: &[u8]| Ok(self.lock_router().add_placements(bytes, &self.0.health));
         self.download_document(document, None, add).await?;
-        Ok(self.lock_router().placements().clone())
+        Ok(self.copy_placements())
     }
 
     /// Returns the terms of round `id`, unless it has one shard or no node serves them within `timeout`.
