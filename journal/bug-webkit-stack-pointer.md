@@ -31,6 +31,9 @@ that run WebAssembly with `SIGUSR1`. That happens about 140 times while the page
 | Retry the test | It would also hide the page's own faults |
 | **`JSC_useConcurrentJIT=false` in the test** | Under `strace`, all 6,038 signals arrived at two waiting instructions. By default, 4,320 arrived at 170 different ones |
 
+With that option, none of 3,523 visits had a wrong verdict. Three sessions failed in the first 1,936, during which
+the machine ran out of thread ids. None failed in the other 1,587.
+
 The test keeps all its assertions, and still runs both compilers. A compilation for one thread can still signal a
 worker that is running, which is rare since the test encrypts one bid.
 
