@@ -359,6 +359,10 @@ export class Committee {
   stop(): void {
     this.#testnet?.kill("SIGKILL");
     for (const node of this.nodes) node.process?.kill("SIGKILL");
-    rmSync(this.directory, { recursive: true, force: true, maxRetries: 5 });
+    try {
+      rmSync(this.directory, { recursive: true, force: true });
+    } catch {
+      // A node can still create a file after its signal. The call at the exit deletes the rest.
+    }
   }
 }
