@@ -68,7 +68,7 @@ pub use config::{Config, Limits, Policy, SearchLimits};
 pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-pub use coordinator::MAX_ENDED_ROUNDS;
+pub use coordinator::{MAX_ENDED_ROUNDS, create_empty_status};
 pub use driver::Driver;
 pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
 pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tally_protocol::api::{NodeStatus, Phase};
-use tally_protocol::{Committee, NodeId, RoundId, Timestamp};
+use tally_protocol::api::NodeStatus;
+use tally_protocol::{Committee, NodeId, RoundId};
+use tally_replica::create_empty_status;
 
 use super::Firm;
 use crate::clock::get_wall_time;
@@ -58,39 +59,7 @@ impl Firm {
 /// Returns the status of a process of `node` that knows nothing of `round` yet, at time 0.
 fn create_initial_status(node: NodeId, committee: &Committee, round: RoundId) -> NodeStatus {
     NodeStatus {
-        node,
-        committee: *committee.id(),
-        version: crate::VERSION.to_owned(),
-        time: Timestamp::default(),
-        is_recovering: true,
-        is_resuming: false,
-        is_admitting: false,
-        round,
-        phase: Phase::AwaitingManifest,
-        close_time: None,
-        withdrawn_lanes: Vec::new(),
-        hold: None,
-        claim_deadline: None,
-        certificate: None,
         delay_reason: Some("this machine has not reached its coordinator".to_owned()),
-        height: 0,
-        leader: None,
-        accepted_bid_count: 0,
-        refused_count: 0,
-        accepted_claim_count: 0,
-        turned_away_carrier_count: 0,
-        verification_backlog: 0,
-        has_key_share: false,
-        confirmation_count: 0,
-        alarms: Vec::new(),
-        faulty_nodes: Vec::new(),
-        peers: Vec::new(),
-        proposals: Vec::new(),
-        ended_rounds: Vec::new(),
-        missing_archives: Vec::new(),
-        missing_awards: Vec::new(),
-        is_disk_stalled: false,
-        lacks_succession_key: false,
-        is_direct_connection: false,
+        ..create_empty_status(node, *committee.id(), round)
     }
 }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tally_protocol::api::{
     Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase, encode_base64,
 };
-use tally_protocol::{ItemKind, NodeSet, RoundStatus, Signed, TimeoutPhase};
+use tally_protocol::{
+    Digest, ItemKind, NodeId, NodeSet, RoundId, RoundStatus, Signed, TimeoutPhase, Timestamp,
+};
 
 use super::hold::Hold;
 use super::{Coordinator, ShardTracker};
@@ -18,31 +20,26 @@ pub const MAX_ENDED_ROUNDS: usize = 100;
 const HOLD_REASON: &str =
     "an outage at the close holds the result; the exchange can extend, cancel or release";
 
-/// Returns the fields of a status that are about `log`. The others are those of a round without a manifest.
-pub(crate) fn create_log_status(context: &Context, log: &Log) -> NodeStatus {
-    let (live_count, threshold) = (log.peers.live().len() + 1, context.committee().threshold());
+/// Returns the status of `node` while it knows nothing of `round`, at time 0.
+pub fn create_empty_status(node: NodeId, committee: Digest, round: RoundId) -> NodeStatus {
     NodeStatus {
-        node: context.node,
-        committee: *context.round_committee.id(),
+        node,
+        committee,
         version: env!("CARGO_PKG_VERSION").to_owned(),
-        time: context.now.wall,
-        is_recovering: !log.has_reported_blocks(),
+        time: Timestamp::default(),
+        is_recovering: true,
         is_resuming: false,
         is_admitting: false,
-        round: context.round,
+        round,
         phase: Phase::AwaitingManifest,
         close_time: None,
         withdrawn_lanes: Vec::new(),
         hold: None,
         claim_deadline: None,
         certificate: None,
-        delay_reason: match log.has_reported_blocks() {
-            _ if live_count < threshold => Some(describe_wait(context, "live nodes", live_count)),
-            true => None,
-            false => Some("this node is catching up after a start".to_owned()),
-        },
-        height: log.consensus.height(),
-        leader: log.consensus.leader(),
+        delay_reason: None,
+        height: 0,
+        leader: None,
         accepted_bid_count: 0,
         refused_count: 0,
         accepted_claim_count: 0,
@@ -51,8 +48,8 @@ pub(crate) fn create_log_status(context: &Context, log: &Log) -> NodeStatus {
         has_key_share: false,
         confirmation_count: 0,
         alarms: Vec::new(),
-        faulty_nodes: log.consensus.double_voters().iter().collect(),
-        peers: log.peers.get_statuses(context),
+        faulty_nodes: Vec::new(),
+        peers: Vec::new(),
         proposals: Vec::new(),
         ended_rounds: Vec::new(),
         missing_archives: Vec::new(),
@@ -60,6 +57,25 @@ pub(crate) fn create_log_status(context: &Context, log: &Log) -> NodeStatus {
         is_disk_stalled: false,
         lacks_succession_key: false,
         is_direct_connection: false,
+    }
+}
+
+/// Returns the fields of a status that are about `log`. The others are those of a round without a manifest.
+pub(crate) fn create_log_status(context: &Context, log: &Log) -> NodeStatus {
+    let (live_count, threshold) = (log.peers.live().len() + 1, context.committee().threshold());
+    NodeStatus {
+        time: context.now.wall,
+        is_recovering: !log.has_reported_blocks(),
+        delay_reason: match log.has_reported_blocks() {
+            _ if live_count < threshold => Some(describe_wait(context, "live nodes", live_count)),
+            true => None,
+            false => Some("this node is catching up after a start".to_owned()),
+        },
+        height: log.consensus.height(),
+        leader: log.consensus.leader(),
+        faulty_nodes: log.consensus.double_voters().iter().collect(),
+        peers: log.peers.get_statuses(context),
+        ..create_empty_status(context.node, *context.round_committee.id(), context.round)
     }
 }
 
