@@ -7,8 +7,7 @@ use std::sync::{Arc, OnceLock};
 use tally_crypto::bid::award::{Ciphertext, fold_bids};
 use tally_protocol::{PublishedResult, VerifiedRound};
 
-use super::ExecutionOutput;
-use super::scheduler::JOB_SIZE;
+use super::{ExecutionOutput, JOB_SIZE};
 use crate::context::Context;
 use crate::{AcceptedItems, BatchId, BatchSource};
 

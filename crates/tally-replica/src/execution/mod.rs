@@ -71,6 +71,9 @@ use crate::summary::ReadClaims;
 use crate::timer::Timer;
 use crate::{Action, Batch, BatchId, CacheWrite, CertifiedOutcomes};
 
+/// A job takes no further batch once it has this many items.
+const JOB_SIZE: usize = 256;
+
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.
 const PREFETCHED_BATCH_COUNT: usize = 256;

@@ -11,14 +11,13 @@ use std::time::Duration;
 
 use tally_protocol::ItemKind;
 
+use super::JOB_SIZE;
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::context::Context;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};
 
-/// A job takes no further batch once it has this many items.
-pub(super) const JOB_SIZE: usize = 256;
-/// The same in a long backlog. It saves 6% a bid, and makes other jobs wait four times as long.
+/// [`JOB_SIZE`] in a long backlog. It saves 6% a bid, and makes other jobs wait four times as long.
 const LARGE_JOB_SIZE: usize = 4 * JOB_SIZE;
 /// Above the size of a bid with its hints in any default layout. An item with many units fills more of a job.
 const MAX_BID_SIZE: usize = 6 << 10;
