@@ -7,12 +7,12 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use tally_client::Verdict;
 use tally_history::{
-    Archive, CheckOptions, History, Inventory, NodeState, Report, SendRecord, Timeline, Upload,
-    check_promises,
+    Archive, CheckOptions, History, Inventory, NodeState, ProcessState, Report, SendRecord,
+    Timeline, Upload, check_promises,
 };
 use tally_node::NodeConfig;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, Manifest, Reason, RoundId, Timestamp};
+use tally_protocol::{Committee, Manifest, NodeId, Reason, RoundId, Timestamp};
 
 use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, get_process_name, read_committee};
@@ -27,6 +27,8 @@ pub const INVENTORY_DIRECTORY_NAME: &str = "inventories";
 
 /// An upload to a running node without faults is taken to arrive within this time.
 const UPLOAD_TIMEOUT_MS: i64 = 990;
+/// A node is taken to listen this long after its start.
+const START_TIMEOUT_MS: i64 = 10_000;
 /// A node is taken to judge an upload within this time of acknowledging it.
 const ADMISSION_DELAY_MS: i64 = 250;
 
@@ -102,6 +104,15 @@ pub(crate) fn set_timelines(
     }
 }
 
+/// Returns the latest arrival of an upload to `node`, or `None` if its process may still be starting.
+fn estimate_arrival_ms(timeline: &Timeline, node: NodeId, sent_at_ms: i64) -> Option<i64> {
+    let is_starting = (timeline.get_states(node, &(sent_at_ms - START_TIMEOUT_MS..=sent_at_ms)))
+        .any(|state| state.process == ProcessState::Killed);
+    let states = timeline.get_states(node, &(sent_at_ms..=0));
+    let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
+    (!is_starting).then(|| sent_at_ms + UPLOAD_TIMEOUT_MS + i64::from(added_delay_ms))
+}
+
 /// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now. With
 /// `has_limited_links`, only a node's response shows when an upload had arrived.
 pub(crate) fn create_history(
@@ -130,12 +141,9 @@ pub(crate) fn create_history(
         };
         send.uploads = evidence.uploads.iter().map(convert_upload).collect();
         if let Some(upload) = send.uploads.first_mut().filter(|_| !has_limited_links) {
-            let states = history
-                .get_timeline(history.get_carrier_log(send.carrier))
-                .get_states(upload.node, &(send.sent_at_ms..=0));
-            let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
-            upload.latest_arrival_ms =
-                Some(send.sent_at_ms + UPLOAD_TIMEOUT_MS + i64::from(added_delay_ms));
+            let timeline = history.get_timeline(history.get_carrier_log(send.carrier));
+            upload.latest_arrival_ms = estimate_arrival_ms(timeline, upload.node, send.sent_at_ms)
+                .or(upload.latest_arrival_ms);
         }
         history.add_send(send, evidence.verdict.as_ref().unwrap_or(&Verdict::Unknown));
     }
@@ -297,13 +305,12 @@ pub fn check_outputs(inputs: &CheckInputs) -> Result<Report> {
 #[cfg(test)]
 mod tests {
     use tally_history::ProcessState::{Killed, Running};
-    use tally_protocol::NodeId;
 
     use super::*;
     use crate::workload::{Action, NodeAction};
 
     #[test]
-    fn timeline_shows_the_restart_of_a_running_node() {
+    fn restart_is_in_the_timeline_and_leaves_later_arrivals_unknown() {
         let fault = Fault {
             anchor: Anchor::Close,
             at_ms: -462,
@@ -317,5 +324,15 @@ mod tests {
         };
         assert_eq!(list_processes(1), [Running, Killed, Running]);
         assert!(!list_processes(2).contains(&Killed));
+        for (number, sent_at_ms, expected) in [
+            (1, -1_500, Some(-510)),
+            (1, -400, None),
+            (2, -400, Some(590)),
+        ] {
+            assert_eq!(
+                estimate_arrival_ms(&timeline, NodeId(number), sent_at_ms),
+                expected
+            );
+        }
     }
 }
