@@ -138,3 +138,8 @@ The result took 9.8 s on idle machines: 4.3 s for the shards' seals, 3.4 s until
   240,000 needs five machines, or smaller bids, and I did not run it. The workers need 71 µs a bid, so the CPUs would end at about 260,000.
 - **The generators' machines collapse before the nodes.** Once one falls behind, its kernel and tunnel take 5 to 6 vCPUs for 20 Mbit/s, also after the host has stopped withholding any, and stay so for a minute.
   That looks like small packets, from retransmissions and new connections, filling a tunnel that thousands of pages share. Real carriers share none. It was not traced.
+
+## The third question
+
+Does Tenfold meet its targets with the released code? No run of this size has had the rewritten delivery, the smaller receipts or the faster upload of the manifest. It needs the second question's 63 machines, and 20 for the generators.
+While one firm then serves the audit, a third of the machines repeat Marketplace, to see whether its seal still waits for a timeout, and the sustained rate of one machine.
