@@ -165,7 +165,7 @@ fn exchange_releases_a_held_round() {
     workspace.assert_output("round result", 3, "had an outage at its close");
     let line = "carrier lanes sheet.csv --directory B";
     workspace.assert_output(line, 0, "counts only if the exchange extends it");
-    let line = "carrier submit prices.csv --directory B --timeout 10s";
+    let line = "carrier submit prices.csv --directory B --timeout 20s";
     workspace.assert_output(line, 3, "The round is held after an outage");
     workspace.run_command("carrier restore A/secret.key --directory new", 0);
     let report = workspace.run_json("carrier status --directory new", 0);

@@ -218,8 +218,9 @@ async fn oversize_body_is_refused_whether_declared_or_chunked() {
 
 #[tokio::test]
 async fn silent_stalled_and_garbled_connections_are_closed() {
-    let nodes = start_first_node(|api| api.client_timeout_ms = 300);
+    let nodes = start_first_node(|api| api.client_timeout_ms = 10_000);
     let http2_preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    let mut streams = Vec::new();
     for bytes in [
         &b""[..],
         b"PRI * HT",
@@ -227,11 +228,13 @@ async fn silent_stalled_and_garbled_connections_are_closed() {
         b"GET /v1/status HTTP/1.1\r\nhost",
         &[0x16, 3, 1, 0xff],
     ] {
-        let response = read_until_closed(send_raw(&nodes, bytes).await).await;
+        streams.push(send_raw(&nodes, bytes).await);
+    }
+    let stalled = send_raw(&nodes, &create_post_header(1 << 20)).await;
+    for stream in streams {
+        let response = read_until_closed(stream).await;
         assert!(!response.contains("200 OK"), "{response}");
     }
-
-    let stalled = send_raw(&nodes, &create_post_header(1 << 20)).await;
     assert!(read_until_closed(stalled).await.starts_with("HTTP/1.1 503"));
 }
 

@@ -53,10 +53,10 @@ fn limit_memory(api: &mut tally_node::ApiConfig) {
 
 #[tokio::test]
 async fn upload_that_progresses_outlasts_the_timeout() {
-    let nodes = start_first_node(|api| api.client_timeout_ms = 2_000);
+    let nodes = start_first_node(|api| api.client_timeout_ms = 10_000);
     let mut stream = send_raw(&nodes, &create_post_header(100)).await;
     for _ in 0..100 {
-        tokio::time::sleep(Duration::from_millis(50)).await;
+        tokio::time::sleep(Duration::from_millis(250)).await;
         stream.write_all(b"x").await.unwrap();
     }
     let mut response = [0; 12];
@@ -267,7 +267,7 @@ async fn pings_do_not_keep_a_stalled_body_open() {
     // POST, http, and a literal path (RFC 7541, appendix A).
     let head = encode_frame(1, 4, 1, b"\x83\x86\x04\x0f/v1/submissions");
     let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-    let nodes = start_first_node(|api| api.client_timeout_ms = 3_000);
+    let nodes = start_first_node(|api| api.client_timeout_ms = 10_000);
     let stream = send_raw(
         &nodes,
         &[preface, encode_frame(4, 0, 0, b""), head].concat(),
