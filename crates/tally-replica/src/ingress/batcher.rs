@@ -118,7 +118,8 @@ impl Batcher {
     }
 
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
-    pub fn index_batch(&mut self, batch: &Batch) {
+    pub fn index_batch(&mut self, mempool: &mut Mempool, batch: &Batch) {
+        mempool.add_copy(batch, |id| self.stored_submissions.get(id).copied());
         let complete = batch
             .submissions()
             .iter()

@@ -133,8 +133,8 @@ pub(crate) struct Ingress {
 
 impl Ingress {
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
-    pub fn index_batch(&mut self, batch: &Batch) {
-        self.batcher.index_batch(batch);
+    pub fn index_batch(&mut self, mempool: &mut Mempool, batch: &Batch) {
+        self.batcher.index_batch(mempool, batch);
     }
 
     /// Screens and publishes the admitted submissions that are due.

@@ -209,6 +209,7 @@ impl Mempool {
         let steady = steady.union(context.node.into());
         (self.availability.iterate_timely(view)).any(|(id, holders)| {
             match self.store.contains(id) {
+                true if self.witness.is_superseded_copy(id) => false,
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
                 false if self.availability.is_abandoned(id, abandoned) => false,
                 false if self.witness.is_superseded(id) => false,

@@ -13,7 +13,7 @@ use super::Mempool;
 use super::quota::MAX_UNKNOWN_BATCHES;
 use crate::close_view::CloseView;
 use crate::context::Context;
-use crate::{Announcement, ArrivalMessage, BatchId, Message, ReadmittedBatch};
+use crate::{Announcement, ArrivalMessage, Batch, BatchId, Message, ReadmittedBatch};
 
 /// What a batch counts for at least, in submissions.
 const MIN_CHARGE: usize = 32;
@@ -40,8 +40,18 @@ impl MissingBatch {
     }
 }
 
+/// A stored batch that has one readmitted submission, and is not ordered.
+struct StoredCopy {
+    submission: Digest,
+    /// The batch with that submission that this node had synced before.
+    earlier_batch: Option<BatchId>,
+    /// Whether another batch with that submission is ordered.
+    is_superseded: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Witness {
+    copies: BTreeMap<BatchId, StoredCopy>,
     batches: BTreeMap<BatchId, MissingBatch>,
     /// The first of those batches that has each submission.
     submissions: HashMap<Digest, BatchId>,
@@ -52,6 +62,7 @@ pub(super) struct Witness {
 impl Witness {
     /// Forgets batch `id`, which is stored or ordered.
     pub fn remove_batch(&mut self, id: &BatchId) {
+        self.copies.remove(id);
         let Some(batch) = self.batches.remove(id) else {
             return;
         };
@@ -68,6 +79,7 @@ impl Witness {
     }
 
     pub fn close(&mut self, kind: ItemKind) {
+        self.copies.retain(|id, _| id.kind != Some(kind));
         let ids = (self.batches.keys().copied()).filter(|id| id.kind == Some(kind));
         (Vec::from_iter(ids).iter()).for_each(|id| self.remove_batch(id));
     }
@@ -75,6 +87,12 @@ impl Witness {
     /// Returns whether other batches have got all submissions of the missing batch `id` ordered.
     pub fn is_superseded(&self, id: &BatchId) -> bool {
         (self.batches.get(id)).is_some_and(MissingBatch::is_superseded)
+    }
+
+    /// Returns whether the stored batch `id` was readmitted, and another has got its submission ordered. Peers
+    /// that had that one do not store it, so it may never get a weak certificate.
+    pub fn is_superseded_copy(&self, id: &BatchId) -> bool {
+        self.copies.get(id).is_some_and(|copy| copy.is_superseded)
     }
 
     /// Returns whether a client may still upload a submission of `kind` again, because this node has
@@ -143,7 +161,21 @@ impl Mempool {
         (self.witness.submissions.get(submission).copied()).filter(|id| id.kind == Some(kind))
     }
 
-    /// Notes which missing submissions are in another batch that is ordered, once only the drain is left.
+    /// Notes the synced `batch` if it was readmitted. `find_batch` returns an earlier batch that has a submission.
+    pub fn add_copy(&mut self, batch: &Batch, find_batch: impl Fn(&Digest) -> Option<BatchId>) {
+        if let [submission] = batch.submissions()
+            && self.availability.is_readmitted(&batch.id())
+        {
+            let copy = StoredCopy {
+                submission: submission.id(),
+                earlier_batch: find_batch(&submission.id()),
+                is_superseded: false,
+            };
+            self.witness.copies.insert(batch.id(), copy);
+        }
+    }
+
+    /// Notes which missing or readmitted submissions are in another batch that is ordered, once only the drain is left.
     /// `find_batch` returns a stored batch that has a submission.
     pub fn supersede_batches(
         &mut self,
@@ -158,6 +190,10 @@ impl Mempool {
             for batch in self.witness.batches.values_mut() {
                 let remaining = batch.submissions[batch.ordered_count..].iter();
                 batch.ordered_count += remaining.take_while(is_ordered).count();
+            }
+            for copy in self.witness.copies.values_mut() {
+                copy.is_superseded |= is_ordered(&&copy.submission)
+                    || (copy.earlier_batch).is_some_and(|id| self.availability.is_ordered(&id));
             }
         }
     }

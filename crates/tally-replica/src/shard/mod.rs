@@ -241,7 +241,7 @@ impl Shard {
         if batch.origin().is_none_or(|origin| {
             origin == context.node || mempool.has_spare_quota(context, origin, id.kind)
         }) {
-            self.ingress.index_batch(&batch);
+            self.ingress.index_batch(mempool, &batch);
         }
         if !mempool.take_expedited(&id) {
             self.execution.add_batch(context, mempool, id, Some(batch));

@@ -239,6 +239,51 @@ fn node_that_has_signed_for_a_submission_needs_no_certificate() {
 }
 
 #[test]
+fn stored_readmission_is_awaited_only_until_another_batch_has_got_its_submission_ordered() {
+    for order in [[0, 1], [1, 0]] {
+        let mut entry = EntryNode::start_at(-1_000);
+        let submission = entry.create_submission(0);
+        let message = ArrivalMessage::Announce(create_announcement(&[submission.id()]));
+        entry.node.receive(ORIGIN, Message::Arrival(message));
+        entry.node.now.wall = CLOSE_TIME + Duration::from_secs(5);
+        entry.node.advance_time(6_000);
+        let message = ArrivalMessage::Readmit(vec![ReadmittedBatch {
+            has_origin: true,
+            kind: ItemKind::Bid,
+            submission: submission.id(),
+            certificate: None,
+        }]);
+        entry.node.receive(3, Message::Arrival(message));
+        let origins = [ORIGIN, 3];
+        let batches = origins.map(|origin| entry.node.sign_batch(origin, submission.clone()));
+        entry.node.acknowledge(2..=15, batches[0].id());
+        for index in order {
+            let message = Message::Batch(batches[index].clone());
+            entry.node.receive(origins[index], message);
+            entry.node.advance_time(200);
+            assert!(entry.node.has_stored(batches[index].id()));
+        }
+        let is_awaiting_batch = |entry: &EntryNode| {
+            let (replica, none) = (&entry.node.replica, NodeSet::default());
+            let (context, peers) = (&replica.context, replica.context.peers());
+            let view = replica.shard.get_view(context);
+            (replica.log.mempool).is_awaiting_batch(context, &view, peers, peers, none)
+        };
+        assert!(is_awaiting_batch(&entry), "{order:?}");
+        let block = crate::Block {
+            height: 1,
+            parent: create_digest(0),
+            author: NodeId(ORIGIN),
+            unresponsive: NodeSet::default(),
+            batches: vec![batches[0].id()],
+        };
+        entry.node.replica.log.mempool.mark_ordered(&block);
+        entry.node.advance_time(200);
+        assert!(!is_awaiting_batch(&entry), "{order:?}");
+    }
+}
+
+#[test]
 fn one_peer_makes_a_limited_number_of_batches_timely() {
     let mut entry = EntryNode::start_at(-1_000);
     let submission = entry.create_submission(0);
