@@ -51,6 +51,18 @@ They lacked the last change. The counters of the slowest run have a resolution o
 That run also showed a wrong guess. A forwarder passed the record on only if nobody had acknowledged it, so that a node which fetches it late would not. One forwarder sent nothing, evidently because another's children had acknowledged first.
 Its four children then waited 2.5 s behind seven needless copies, which other nodes had requested from the same holder while theirs were in transit. A forwarder now skips only the children that have acknowledged.
 
+## A near entry node, and no second copies
+
+The counters of the run with 6.5 s show two further costs. The upload took up to 2 s, at no more than 24 MB/s. After the adoption, one node sent five copies that had been requested while the first were in transit, and the confirmations took 0.8 s instead of one block.
+
+| Change | Why this form |
+|---|---|
+| A proposal of 8 MiB or more goes to the nearest of seven nodes, after at most 150 ms of probing | The upload's time is a number of round trips, for TCP's slow start and its windows. |
+| For 2.5 s, a holder answers a request for the manifest as missing | The requester cannot know that an id is a manifest. The children of a faulty forwarder wait about 1 s longer. |
+
+**Neither has a gain of its own that exceeds the noise.** With 21 nodes on one idle machine, `52476fc1` and `0c5d6a0d` alternated, and a replay had the keys of 400,000 carriers after 4.3 to 5.7 s and 3.8 to 4.9 s, in six runs each. The medians are 4.5 and 4.3 s.
+Its proxies have no slow start. On separate machines, Marketplace's opening took 3.4 s in one run, against 3.9 to 8.1 s in four earlier ones on other hosts.
+
 ## Not built
 
 | Option | Why not |
@@ -59,4 +71,3 @@ Its four children then waited 2.5 s behind seven needless copies, which other no
 | Dealing before the adoption | A dealing is bound to the manifest's digest and layout. It could save one block, 0.25 s. |
 | A roster as a difference from the previous round's | It would shrink every transfer from the second round on, but a node that lacks the previous round needs the whole one anyway. |
 | Hashing each byte once | A pass takes 10 ms. |
-| A faster upload | Its cause was not traced. The API's flow control window is the suspect. |

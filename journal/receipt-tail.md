@@ -70,6 +70,7 @@ A healthy node of that machine's shard often had whole blocks unverified, with i
 a block needs all of its batches at 14 nodes. That is the reason for the last change. It is inferred from backlogs, and not traced. A client still stays with a slow node that answers.
 
 **The replica's steps.** In Tenfold with its declarations, the median machine had 16 steps of over 64 ms among 153,000, and none of over 128 ms. That is wall time. The target of 50 ms is missed, and which steps those were is unknown.
+Their number is near that of the full blocks of declarations, 78 a shard, and the replica's profile then has about 1.6 µs an item, or 50 ms for 32,768. That is a guess. Nodes now log each step that uses over 50 ms of processor time, with its parts.
 
 ## What limits the rate
 

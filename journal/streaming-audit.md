@@ -22,6 +22,15 @@ At 1.45 Gbit/s, 34 GB take 190 s. The proofs take about 100 s on 8 vCPUs, so one
 so the links' delay was removed after 45 s. At that rate the audit would have taken 19 minutes. The limit above had ignored what one TCP connection carries. The HTTP/2 window of 16 MiB allows
 200 MB/s, so the guess is the kernel's send buffer. Ranges on several connections would lift that, but need a node that serves a range without knowing the whole length.
 
+30 MB/s at 80 ms is 2.4 MB in flight, and Linux lets a send buffer grow to 4 MiB. The development machine has no `netem`, so that guess is untested.
+
+| Option | Outcome |
+|---|---|
+| Start at the nearest of seven nodes | **Built.** At 30 ms the same window gives 80 MB/s by calculation, or 7 minutes. It does not help a client that is far from all firms. |
+| Parallel ranges | A node learns an offset only by reading the chunks before it, so it would read each twice, also over the firm's links. |
+| Every fourth chunk on each of four connections | Not built. It needs a new response format, and one large entry would stall the other connections beyond the node's limit of 20 s. |
+| `SO_SNDBUF` | It ends autotuning for every client, and many kernels cap it at 208 KiB. |
+
 With four firms of three processes each on one loaded host, 60,000 bids and 57,565 declarations (253 MB) took 10.1 s of CPU time, and the public archive 3.3 s. Each is one run.
 
 **Several machines.** A full archive is confidential, and lists its batches shard by shard, so splitting it would publish no count. Each part would have to hand over its lane totals, its
