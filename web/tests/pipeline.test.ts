@@ -44,24 +44,32 @@ after(async () => {
 });
 
 /**
- * Advances the page's monotonic clock to the wall time `timeMs`, and pauses it until the returned
- * function is called. The nodes' clocks do not change.
+ * Pauses the page's clocks and the time in each status, so that its round trips and its time to the
+ * close do not depend on the machine's speed. `advanceClock` moves the monotonic clock to a wall time.
  */
-async function pauseClockAt(page: Page, timeMs: number): Promise<() => Promise<void>> {
-  await page.evaluate((timeMs) => {
-    const pausedMs = performance.now() + timeMs - Date.now();
-    performance.now = () => pausedMs;
-  }, timeMs);
-  return () =>
-    page.evaluate(() => {
-      const getRealTime = Performance.prototype.now.bind(performance);
-      const offsetMs = performance.now() - getRealTime();
-      performance.now = () => getRealTime() + offsetMs;
-    });
-}
+const CLOCK_SCRIPT = `{
+  const [realFetch, getRealDate, getRealTime] = [fetch, Date.now, performance.now.bind(performance)];
+  const [startDateMs, startTimeMs] = [getRealDate(), Math.round(getRealTime())];
+  let elapsedMs = 0;
+  Date.now = () => startDateMs;
+  performance.now = () => startTimeMs + elapsedMs;
+  window.fetch = async (url, options) => {
+    const response = await realFetch(url, options);
+    if (!response.ok || !url.includes("/v1/status")) return response;
+    return Response.json({ ...(await response.json()), time: startDateMs + elapsedMs });
+  };
+  window.advanceClock = (dateMs) => (elapsedMs = dateMs - startDateMs);
+  window.resumeClock = () => {
+    const offsetMs = performance.now() - getRealTime();
+    performance.now = () => getRealTime() + offsetMs;
+    [window.fetch, Date.now] = [realFetch, getRealDate];
+  };
+}`;
 
 test("a sheet that is sent 2 s before the close is pipelined and accepted", async () => {
-  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  const page = await openPage(browser, `${committee.pageUrl}#bid`, async (page) => {
+    await page.addInitScript(CLOCK_SCRIPT);
+  });
   await importKey(page, committee.readFile("carrier/secret.key"));
   const sheet = ["lane_id,price", ...LANE_IDS.map((id) => `${id},1850`)].join("\n");
   await uploadFile(page, "Upload a filled-in sheet", "prices.csv", sheet);
@@ -70,13 +78,13 @@ test("a sheet that is sent 2 s before the close is pipelined and accepted", asyn
   await waitForFigure(page, "Not sent", `${BID_COUNT}`);
   await clickButton(page, "Review and send");
 
-  const resumeClock = await pauseClockAt(page, CLOSE_TIME_MS - 2_000);
+  await page.evaluate(`advanceClock(${CLOSE_TIME_MS - 2_000})`);
   const [response] = await Promise.all([
     page.waitForResponse(/\/v1\/submissions\?.*&preceding_sizes=\d+(,\d+)+$/),
     clickButton(page, "Encrypt and send"),
   ]);
   assert.ok(response.ok(), `the pipelined request got status ${response.status()}`);
-  await resumeClock();
+  await page.evaluate("resumeClock()");
   await waitForFigure(page, "Accepted", `${BID_COUNT}`);
 });
 
