@@ -384,3 +384,39 @@ The 24 bids were the ends of two uploads. One went to a slowed node and stayed t
 
 Does a node that probes a longer round trip keep receiving batches when it is slowed in Marketplace's burst? On 2 vCPUs, does Last-second still lose bids under faults beside generators that do not starve,
 and what do smaller receipts gain in Thursday's declarations? That needs the seventh question's cluster for one run, and then the fifth's.
+
+## The eighth table: `0c5d6a0d`
+
+One run each, with the seeds of the third table. **These hosts had a newer processor** (family 26), on which Thursday's workers took 0.29 vCPUs against 0.45, with unchanged verification. So a gain over the sixth table is not all the code's.
+The generators' machines were selected as before, and their p99 lag was at most 20 ms. No result was held, and every curve was exact. The limit still assumes 13,000 bids/s, which these nodes exceed.
+
+| Round | Lost | Receipt p50; p99 | Every bid decided | Set closed | Result certified | Limit | Pages: 50%, 99% | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|---|
+| Thursday | 0 | 0.37; **2.2** | 0.4, 0.6, 0.6 | 2.3 | **3.2,** 3.2, 3.6 | 2.6 | 0.5, 0.8 | 1.05; 1.1 |
+| Paused | 0 | 0.36; 2.7 | 0.8, 0.8, 1.0 | 2.4 | 3.9, 3.9, 4.0 | 2.6 | 0.6, 2.6 | 1.06; 1.5 |
+| Split until 10 s after the close | 0 | 68; 133 | 34.4, 35.4, 35.6 | 28.0 | 37.0, 38.3, 42.4 | | 0.5, 2.3 | 1.63; 3.0 |
+| Last-second | 0 | 0.46; 8.3 | 7.4, 7.6, 7.7 | 4.2 | **8.7,** 9.4, over 17 | 8.2 | 0.3, 2.2 | 1.08; 1.5 |
+| Paused | 0 | 0.43; 12 | 8.8, 10.8, 11.0 | 6.6 | 12.4, 12.4, 15.5 | 8.2 | 0.6, 2.6 | 1.18; 1.9 |
+| Killed | 0 | 0.44; 14 | 8.4, 10.7, 10.9 | 8.0 | 11.9, 11.9, 12.7 | 8.2 | 0.3, 0.8 | 1.12; 1.6 |
+| 8,000 bids/s for 30 s | 0 | 0.40; **0.73** | 0.5, 0.5, 0.5 | 2.3 | 2.7, 2.8, 2.8 | 2.6 | 0.2, 0.3 | 1.04; 1.3 |
+| 10,000 | 0 | 0.45; 1.89 | 0.5, 0.5, 0.5 | 2.3 | 2.8, 2.8, 5.7 | 2.6 | 0.2, 2.1 | 1.05; 1.5 |
+| Marketplace's last 60 s, paused, on 8 vCPUs | **106** | 0.50; 7.5 | 4.2, 6.0, 6.7 | **25.8** | 28.0, 28.0, 28.6 | 3.0 | 0.8, 1.7 | 1.09; 1.8 |
+
+| Window, median vCPUs of 2 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| Thursday, the last 120 s | 0.29 | 0.09 | 0.07 | 0.10 | 0.36 | 0.07 | **0.91** | 3% | 138 | 181 | 4,708 |
+| Until the closed set, at 2.3 | 0.30 | 0.07 | 0.02 | 0.04 | 0.19 | 0.02 | **1.36** | 1% | 19 | 755 | 568 |
+| Until the result, at 3.2 | 0.47 | 0.04 | 0.04 | 0.08 | 0.22 | 0.02 | **1.07** | 4% | 61 | 1,508 | |
+| The declarations' first 10 s | 0.52 | 0.23 | 0.15 | 0.22 | **0.55** | 0.23 | 0.06 | 7% | 253 | 1,460 | |
+| Their next 7 s | **0.82** | 0.08 | 0.14 | 0.20 | 0.40 | 0.17 | 0.05 | 5% | 151 | 414 | |
+| Last-second, the last 4 s | 0.58 | 0.19 | 0.09 | 0.15 | **0.62** | 0.27 | 0.05 | 7% | 253 | 600 | 5,425 |
+| Until the closed set, at 4.2 | 0.52 | 0.08 | 0.20 | 0.14 | **0.65** | 0.32 | 0.02 | 7% | 816 | 533 | 7,800 |
+| Until the result, at 9.4 | **1.10** | 0.10 | 0.03 | 0.07 | 0.26 | 0.13 | 0.19 | 3% | 23 | 809 | 19,888 |
+| 10,000 bids/s, the last 25 s | **0.62** | 0.11 | 0.11 | 0.12 | 0.52 | 0.11 | 0.37 | 4% | 289 | 228 | 10,040 |
+
+- **Thursday is at 1.2 times its limit,** and waits for the grace and for messages. **Last-second is busy** from its spike until its result.
+- **The last nodes are slower machines.** In Last-second the last one lost 0.86 of its 2 vCPUs to its host, against 0.28, and had fewer requests. I stopped it before it had the result.
+- **Thursday's p99 is 0.88 s over the whole round, and 2.2 s in the worst 10 s.** One node lost 0.9 to 1.3 vCPUs for 140 s, and the raw latencies were highest in the 10 s in which it lost most. That run did not log the receipts' paths.
+- Thursday's 753,509 declarations took 18.0 s, and concluding 8.2 s. The opening took 4.2 s.
+- **The slowed nodes of Marketplace now keep 36 to 57 Mbit/s from each peer,** and every bid was decided after 4 s instead of 12. That exposed [a timeout of the drain](bug-superseded-readmission-holds-the-drain.md): the machines were idle for 20 s.
+- **The 106 were the ends of three uploads** of 150 to 182 bids. Two were at a slowed node, one of them from a generators' machine with 5 vCPUs of steal. The third went to a paused node, and then asked two more paused ones.
