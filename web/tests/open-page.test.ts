@@ -189,6 +189,8 @@ test("a hold reaches an open page", async () => {
 test("a healthy round ends without an outage", async () => {
   await committee.claimAfterResult(["B", "C"]);
   await waitForText(carrier, "has received your claim on 1 lane");
+  // The end of this search removes the notice of one that failed in the outage.
+  await carrier.getByText("still looking for bids").waitFor({ state: "hidden" });
   await waitForFigure(visitor, "Live nodes (5 needed)", "7 of 7");
   const recorders = await Promise.all([carrier, visitor].map(recordTexts));
   await waitForText(carrier, "The exchange has not sent its notices yet.");
