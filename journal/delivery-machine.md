@@ -104,4 +104,32 @@ The code has 2,651 lines and 19 time constants. The aim was 1,907 lines.
 Those figures are from when each was added. No mechanism was disabled in the new code to measure it again.
 The next step would be one search for a whole transfer in place of one for each submission. It would also end the many questions of a long upload in an overload, which the rewrite increased.
 
-A broker's many small transfers still have a window each, so they can crowd a slow uplink. The spare connections of the warm-up are unchanged.
+The spare connections of the warm-up are unchanged.
+
+## Later changes
+
+[The brokers' queue](broker-queue.md) has its own file, and so has [an entry check](entry-check.md) that was left out. The code now has 2,691 lines. No rule was found that gains nothing, but only the new rules were disabled to see.
+
+**Truncated uploads behind a proxy.** Most of the loss was in uploads with only a few round trips left. Their first request of 208 KiB ended before an acknowledgement could open the window. The cells are the lost bids of 395,820.
+
+| Rule | Streaming | Flow control | Buffering |
+|---|---|---|---|
+| Before the rewrite | 246,675 | 257,714 | 315,055 |
+| After it | 260,030 | 273,931 | 275,259 |
+| Always 400 KiB | 251,714 | Not run | 273,837 |
+| Requests of a whole window | 302,050 | Not run | 311,895 |
+| A window that grows twice as fast | 258,983 | Not run | 288,700 |
+| A window for 1.5 round trips more | 254,776 | 269,515 | 278,069 |
+| 600 KiB in the last 8 round trips | 245,551 | 249,841 | 276,028 |
+| **768 KiB in the last 6** | **237,849** | **241,083** | **274,377** |
+
+At a busy node nothing changed. Release 0.4.0 cannot run in this model, so the comparison is with the code just before the rewrite.
+
+**A pipelined request was repeated while it ran.** If another node said that it held the request's last submission, the others were queued again and both requests shared the uplink. The request now continues. With the entry check, that saved 20 of 70,812 bids with six isolated nodes, and 81 of 70,560 in the last second.
+
+**A resumed transfer after an extension** uploaded only two submissions until it got a receipt. The others had been missing during the hold, and only the oldest polled. One `missing` now queues them all. A scripted test shows that; the run on node processes was not repeated.
+
+**The verdict `late`** waited up to 30 s for an entry node that kept answering. In the simulator's seed 4000571 with 1 to 4 shards, a restarted node answered `not_available` for 20 s. The wait is now one poll, 6 s. A node that says that it holds the submission corrects the reason at once, so it need not execute the closed set.
+The cost is a wrong reason in one more case: a node that stored a bid, failed before it acknowledged it, and needs over 6 s to find it again.
+
+**A fault of the model** looked like a regression. It knew a submission only by its first item, and so refused a query that named the others. Fixing it changed the row of truncated direct uploads from 224,269 to 222,694.

@@ -25,12 +25,12 @@ A client sees neither the bytes that have left its uplink nor the cause of a del
 
 | Case | Why it stays | What bounds it |
 |---|---|---|
-| Its node stops, and the time left does not hold the lost bytes again | [They cross the uplink before the fault can show](bug-copies-make-an-upload-late.md). Sending everything twice halves every uplink. A check before the upload costs every client a reply time, and misses a fault after it. | The failover [repeats the newest bytes first](delivery-machine.md), and announced submissions count after the deadline. |
+| Its node stops, and the time left does not hold the lost bytes again | [They cross the uplink before the fault can show](bug-copies-make-an-upload-late.md). Sending everything twice halves every uplink. [A check before the upload](entry-check.md) avoids a node that has already stopped, but is not in the product, since its cost in a burst is not measured. | The failover [repeats the newest bytes first](delivery-machine.md), and announced submissions count after the deadline. |
 | Two censors in an overload, or one that also withholds the certificate in the last 3 s | Each looks like an honest node in a backlog. Only asking more nodes tells them apart, and [a crowd that does so](arrival-certificates.md#what-they-replace) loses more bids than censors do. | Without a proven overload, each censor costs 0.7 s. |
+| A broker that fills its uplink | Headers and queries take a few percent of the link, and a failover repeats what was in flight. After a backlog of a minute, that exceeds the last second. | Its transfers [go in order](broker-queue.md), so only the last ones are late. |
 | A slow node that takes over 3 Mbit/s | A probe must last about 20 ms, and costs its bytes if the uplink is the slow part. A query has at most 17 kB. Uploading to two nodes from both ends would remove the limit, so this one is a cost and no impossibility: it doubles the bytes of every upload that looks slow. | The limit was 800 kbit/s. A rise of the round trip is detected separately. |
 | A proxy, if the upload cannot finish or only just | [Flow control needs many requests, a buffer small ones, and the deadline few](bug-proxied-upload-is-cut-off-in-parallel.md). The first acknowledgement of a busy node comes too late to tell which applies. | A node that terminates TLS itself has none of this. |
 
-These too are arguments. Two delays are not unavoidable, and only not removed yet:
+These too are arguments. One delay is not unavoidable, and only not removed yet:
 
-- **An entry node that answers, but is slow to execute the closed set,** delays the report of `late` by up to 30 s. A node that says `missing`, and has not declined as `recovering`, could count as heard.
 - **A page asks only four further nodes at a time,** so it gets the result late behind more paused nodes than that. More questions after a timeout would also multiply a crowd's connections to busy nodes.

@@ -159,6 +159,15 @@ impl ItemTracker {
         let get_subject = |id| Subject::new(submission, id);
         self.is_admitted |= entry_nodes.contains(node)
             && (answers.storage).is_some_and(|storage| storage.state != StorageState::Missing);
+        for item in self.items.iter_mut().filter(|_| self.is_admitted) {
+            if let Verdict::Refused {
+                reason: reason @ Reason::Late,
+                ..
+            } = &mut item.verdict
+            {
+                *reason = Reason::NotRecordedBeforeClose;
+            }
+        }
         let mut firsts = Vec::new();
         for (id, answer) in answers.items {
             let is_pending = |item: &ItemReport| item.id == id && item.latency.is_none();

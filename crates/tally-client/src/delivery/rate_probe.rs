@@ -20,6 +20,8 @@ const ID_SIZE: f64 = 68.0;
 const MIN_TRANSFER_TIME: Duration = Duration::from_millis(20);
 /// For one slow node, no further node is tried after this many requests.
 const MAX_REQUEST_COUNT: usize = 4;
+/// A node that was heard within this time is probed first.
+const RECENT_PERIOD: Duration = Duration::from_secs(1);
 
 /// The path to a node, with its rate in bytes per second.
 #[derive(Clone, Copy, Debug)]
@@ -56,12 +58,24 @@ impl RateProbe {
             return Some(path.node);
         }
         let max_rate = ID_SIZE * ID_COUNTS[2] as f64 / MIN_TRANSFER_TIME.as_secs_f64();
+        let (now, excluded) = (context.now, self.tried.union(slow.node.into()));
+        let is_running = |node: &NodeId| {
+            let record = context.health.get_record(*node);
+            record.is_suitable(now)
+                && record
+                    .heard_at
+                    .is_some_and(|time| now < time + RECENT_PERIOD)
+        };
+        let candidates = context.health.committee.nodes().difference(excluded);
+        let running_node = candidates.iter().find(is_running);
+        // The first request of all is pending, so its node may be paused.
+        let can_replace = running_node.is_some() && self.request_count == 1;
         if (max_rate > 2.0 * slow.rate || !slow.round_trip.is_zero())
             && self.request_count < MAX_REQUEST_COUNT
-            && context.poll_time(self.next_probe_at)
+            && (can_replace || context.poll_time(self.next_probe_at))
         {
-            let (now, health) = (context.now, &mut *context.health);
-            let node = health.choose_node(now, self.tried.union(slow.node.into()))?;
+            let health = &mut *context.health;
+            let node = running_node.or_else(|| health.choose_node(now, excluded))?;
             (health.reserve_node(now, node, Some(MIN_ATTEMPT_INTERVAL))).ok()?;
             self.tried.insert(node);
             // The rest of a longer round trip is a queue on the uplink.

@@ -79,9 +79,6 @@ impl Delivery {
                 self.tracker.timely_receivers.remove(node);
             }
         }
-        if self.nodes.entries.contains(&node) && !matches!(response, Response::Failed(_)) {
-            self.heard_at = now;
-        }
         let Response::Answers(mut answers) = response else {
             return Some((attempt, Reply::Failure(response.into_failure())));
         };

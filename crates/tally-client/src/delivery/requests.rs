@@ -17,8 +17,6 @@ const POLL_WAIT: Duration = Duration::from_secs(20);
 const FETCH_WAIT: Duration = Duration::from_millis(1_500);
 /// The same in an overload, and how long an entry node has to say whether a `late` item was on time.
 const LONG_WAIT: Duration = Duration::from_secs(5);
-/// How long entry nodes that answer, but have not executed the closed set, are waited for.
-const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most nodes that are asked at once in place of stalled ones.
 const MAX_QUESTION_COUNT: usize = 4;
 
@@ -194,14 +192,12 @@ impl Delivery {
         }
     }
 
-    /// Polls the entry nodes whose reason for a `late` item is not known, until they fall silent.
+    /// Polls the entry nodes whose reason for a `late` item is not known, for the time of one poll.
     fn ask_entry_nodes(&mut self, context: &mut Context, started_at: Duration) {
         let entry_nodes = self.nodes.entries.iter().copied().collect();
         self.nodes.polled = self.tracker.find_unheard_nodes(entry_nodes);
-        let ends_at = started_at.max(self.heard_at) + LONG_WAIT + DECLINE_DELAY;
-        match self.nodes.polled.is_empty()
-            || context.poll_time(ends_at.min(started_at + EXPLANATION_TIMEOUT))
-        {
+        let ends_at = started_at + LONG_WAIT + DECLINE_DELAY;
+        match self.nodes.polled.is_empty() || context.poll_time(ends_at) {
             true => self.set_final_state(context, State::Finished),
             false => self.send_polls(context, false),
         }

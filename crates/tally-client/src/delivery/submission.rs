@@ -55,8 +55,6 @@ pub(super) struct Delivery {
     arrival: Option<String>,
     pub next_poll_at: Duration,
     pub poll_interval: Duration,
-    /// When an entry node last answered.
-    pub heard_at: Duration,
     pub last_error: Option<String>,
 }
 
@@ -110,7 +108,6 @@ impl Delivery {
             arrival: None,
             next_poll_at: Duration::ZERO,
             poll_interval: Duration::ZERO,
-            heard_at: Duration::ZERO,
             last_error: None,
         }
     }

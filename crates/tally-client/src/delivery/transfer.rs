@@ -228,11 +228,11 @@ impl Operation for Transfer {
         let context = &mut Context { now, health, state };
         context
             .poll_time((context.state.deadline.unwrap_or_default()).saturating_sub(FINAL_PERIOD));
-        // Until the deadline, it waits while an earlier transfer of the carrier needs the uplink.
+        // Until the deadline, it waits while earlier transfers of the carrier fill the uplink.
         let ticket =
             *(self.ticket).get_or_insert_with(|| context.health.upload_queue.create_ticket());
         let is_yielding = !context.has_expired()
-            && context.health.upload_queue.has_earlier_lease(now, ticket)
+            && (context.health.upload_queue).is_full(now, ticket, context.is_final())
             && (deliveries.iter()).any(|delivery| delivery.state == State::Queued);
         if is_yielding {
             self.progress_at = now;
@@ -266,9 +266,9 @@ impl Operation for Transfer {
         update_heartbeats(context, deliveries);
         let is_finished = (deliveries.iter()).all(|delivery| delivery.state == State::Finished);
         let needs_uplink = context.health.profile == Profile::Carrier
-            && (is_yielding || uplink.get_oldest_leader().is_some())
-            && uplink.is_needed(deliveries);
-        (context.health.upload_queue).update_lease(now, ticket, needs_uplink);
+            && (is_yielding || uplink.get_oldest_leader().is_some());
+        let size = usize::from(needs_uplink) * uplink.get_remaining_size(deliveries);
+        (context.health.upload_queue).update_lease(now, ticket, size);
         self.state.next_wakeup.take_if(|_| is_finished);
         // On the wire, short requests go ahead of the uploads.
         let mut commands = self.state.requests.take_commands();
@@ -333,10 +333,20 @@ impl Operation for Transfer {
         let context = &mut Context { now, health, state };
         let finding = delivery.handle_reply(context, attempt, reply);
         // An earlier transfer went in order, so it is unlikely to have sent those after a missing one.
-        if old_state == State::Unlocated && delivery.nodes.target.is_some() {
-            for delivery in &mut deliveries[index..] {
-                if delivery.state == State::Unlocated && delivery.attempts.is_empty() {
-                    delivery.state = State::Queued;
+        // Those that were missing while no node admitted them are uploaded too.
+        if delivery.nodes.target.is_some() {
+            for (other_index, other) in deliveries.iter_mut().enumerate() {
+                let is_missing = match other.state {
+                    State::Unlocated => {
+                        (old_state == State::Unlocated || other.uploads.is_empty())
+                            && other_index > index
+                            && other.attempts.is_empty()
+                    }
+                    State::Searching => other.uploads.is_empty() && other.nodes.holder.is_none(),
+                    _ => false,
+                };
+                if is_missing {
+                    other.state = State::Queued;
                 }
             }
         }

@@ -25,8 +25,11 @@ const MIN_WINDOW: usize = SUBMISSION_SIZE + SUBMISSION_SIZE / 2;
 const MAX_WINDOW: usize = 8 << 20;
 /// The most bytes in pipelined requests. Proxies must pass 48 MiB.
 const MAX_PIPELINED_SIZE: usize = 32 << 20;
-/// A shorter upload makes no later transfer wait, unless it is known to exceed the window.
-const LONG_UPLOAD_SIZE: usize = 8 * SUBMISSION_SIZE;
+/// What follows the first submission behind a proxy, until an acknowledgement shows the rate.
+const FIRST_PIPELINE_SIZE: usize = 8 * SUBMISSION_SIZE - MIN_WINDOW;
+/// The same if fewer than [`MIN_ROUND_TRIP_COUNT`] round trips are left, so that the window cannot open in time.
+const LAST_PIPELINE_SIZE: usize = 24 * SUBMISSION_SIZE;
+const MIN_ROUND_TRIP_COUNT: u32 = 6;
 /// The window holds what the uplink carries in this time and two round trips. It exceeds the time to
 /// a receipt, because a proxy that buffers responses delays acknowledgements until then.
 const WINDOW_DURATION: Duration = Duration::from_millis(500);
@@ -60,6 +63,8 @@ struct Flight {
     is_first: bool,
     /// [`Uplink::acknowledged_size`] at `sent_at`.
     acknowledged_size: usize,
+    /// The same of all transfers at `heard_at`, if that heartbeat was the first of its stream.
+    shared_size: Option<usize>,
 }
 
 impl Flight {
@@ -107,14 +112,6 @@ impl Uplink {
         self.get_flight_size() + queued.map(Delivery::get_size).sum::<usize>()
     }
 
-    /// Returns whether the rest of the upload is long enough for later transfers to wait. Each wait leaves
-    /// the uplink idle for a round trip.
-    pub fn is_needed(&self, deliveries: &[Delivery]) -> bool {
-        let size = (self.max_rate).map(|rate| (rate * WINDOW_DURATION.as_secs_f64()) as usize);
-        self.get_remaining_size(deliveries)
-            > size.map_or(LONG_UPLOAD_SIZE, |size| size.max(MIN_WINDOW))
-    }
-
     /// Returns the delivery of the oldest upload. The later ones share its fate, and so need not ask.
     pub fn get_oldest_leader(&self) -> Option<usize> {
         self.flights.first().map(|flight| flight.leader)
@@ -138,11 +135,15 @@ impl Uplink {
         {
             rate = rate.min(max_rate);
         }
-        // TCP doubles its window in each round trip.
-        let round_trip_count = (1.0 + self.get_flight_size() as f64 / INITIAL_TCP_WINDOW).log2();
+        let size = match context.is_final() {
+            true => self.get_remaining_size(deliveries),
+            false => self.get_flight_size(),
+        };
+        // TCP at most doubles its window in each round trip.
+        let round_trip_count = 1.5 * (1.0 + size as f64 / INITIAL_TCP_WINDOW).log2();
         let round_trip = oldest.get_reply_time(context.now) / oldest.round_trip_count;
         let is_distant = oldest.is_first
-            && self.get_flight_size() > 2 * MIN_WINDOW
+            && size > 2 * MIN_WINDOW
             && round_trip > HEARTBEAT_INTERVAL + REPLY_MARGIN
             && round_trip.mul_f64(round_trip_count) + USUAL_DELAY / 2 > elapsed + time_left;
         let round_trip = if is_distant {
@@ -206,11 +207,17 @@ impl Uplink {
         }
         let node = deliveries[indices[0]].select_entry_node(context)?;
         let is_direct = context.health.get_record(node).is_direct;
+        let round_trip = context.health.get_round_trip(node);
+        let is_short = sizes[1..].iter().sum::<usize>() < window;
+        let time_left = context.get_time_left().unwrap_or_default();
         let max_size = match context.is_final() {
-            true if takes_all || is_direct && sizes[1..].iter().sum::<usize>() < window => {
-                MAX_PIPELINED_SIZE
+            true if takes_all || is_direct && is_short => MAX_PIPELINED_SIZE,
+            true if self.window == 0 && !self.flights.is_empty() => {
+                match time_left < MIN_ROUND_TRIP_COUNT * round_trip {
+                    true => LAST_PIPELINE_SIZE,
+                    false => FIRST_PIPELINE_SIZE,
+                }
             }
-            true if self.window == 0 && !self.flights.is_empty() => LONG_UPLOAD_SIZE - MIN_WINDOW,
             true if !is_direct => (window - self.get_flight_size()).min(window / 2),
             _ => 0,
         };
@@ -224,12 +231,7 @@ impl Uplink {
             deliveries[*index].sequence_number = self.upload_count;
         }
         // Behind a proxy, enough requests share them to pass its flow control in a third of the time left.
-        let duration = context
-            .get_time_left()
-            .unwrap_or_default()
-            .min(FINAL_PERIOD)
-            / 3;
-        let round_trip_count = duration.div_duration_f64(context.health.get_round_trip(node));
+        let round_trip_count = (time_left.min(FINAL_PERIOD) / 3).div_duration_f64(round_trip);
         let stream_count = match is_direct {
             true => 1,
             false => (size.div_ceil((STREAM_WINDOW * round_trip_count.max(1.0)) as usize))
@@ -284,6 +286,7 @@ impl Uplink {
             heard_at: None,
             is_first: self.window == 0 && context.health.upload_delay < REPLY_MARGIN,
             acknowledged_size: self.acknowledged_size,
+            shared_size: None,
         });
     }
 
@@ -307,13 +310,16 @@ impl Uplink {
             let is_stalled = attempt.is_some_and(|attempt| attempt.is_node_silent(context));
             let expiry_time =
                 (context.state.deadline.filter(|_| is_pipelined)).map(|time| time + CLOCK_MARGIN);
-            if leader.state == State::Uploading
+            // If another node turns out to hold the leader, its followers still need the request.
+            let is_needed = leader.state == State::Uploading
+                || leader.state == State::Searching && is_pipelined && attempt.is_some();
+            if is_needed
                 && !(unfit_node == Some(flight.node) && (is_pipelined || is_stalled || is_slow))
                 && expiry_time.is_none_or(|time| !context.poll_time(time))
             {
                 return true;
             }
-            if leader.state != State::Searching
+            if (is_needed || leader.state != State::Searching)
                 && attempt.is_some_and(|attempt| !attempt.is_last_chance(context))
             {
                 leader.cancel_attempts(context, |attempt| attempt.id == flight.id);
@@ -336,9 +342,11 @@ impl Uplink {
     /// Notes a heartbeat of `node`. An upload that it has not acknowledged still occupies the uplink.
     pub fn handle_heartbeat(&mut self, context: &mut Context, node: NodeId) {
         for flight in self.flights.iter_mut().filter(|flight| flight.node == node) {
+            if flight.heard_at.is_none() && self.window == 0 {
+                flight.shared_size = Some(context.health.upload_queue.acknowledged_size);
+            }
             flight.heard_at.get_or_insert(context.now);
         }
-
         let health = &mut *context.health;
         if let Some(flight) = self.flights.iter().find(|flight| flight.node == node) {
             let start = flight.sent_at.max(health.get_record(node).acknowledged_at);
@@ -375,6 +383,10 @@ impl Uplink {
         let (now, health) = (context.now, &mut *context.health);
         health.get_record_mut(flight.node).acknowledged_at = now;
         self.acknowledged_size += flight.size;
+        health.upload_queue.acknowledged_size += flight.size;
+        if let Some(size) = flight.shared_size {
+            (health.upload_queue).add_sample(flight.get_reply_time(now), size, transfer_time);
+        }
         let round_trip = health.get_round_trip(flight.node);
         let elapsed = (now.saturating_sub(flight.sent_at)).max(Duration::from_millis(1));
         let rate =

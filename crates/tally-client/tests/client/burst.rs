@@ -190,6 +190,32 @@ fn many_small_transfers_of_a_carrier_do_not_cost_a_round_trip_each() {
     assert_eq!(scenario.run().count_items(None), 60 * BID_COUNT);
 }
 
+/// The uplink carries the first 50 of the 70 transfers in 19.5 s, and the close is 2 s later.
+#[test]
+fn later_small_transfers_of_a_broker_do_not_make_earlier_ones_late() {
+    for (fault, faulty_count) in [(Fault::Killed, 0), (Fault::Killed, 7), (Fault::Paused, 7)] {
+        let mut scenario =
+            Scenario::new(70, ms(18_000)).with_fault(fault, faulty_count, ms(19_500));
+        (scenario.shared_profile, scenario.bid_count) = (Profile::Carrier, 30);
+        (scenario.uplink, scenario.frame_count) = (Some(create_uplink(2_000)), 2);
+        scenario.options.first_node = Some(NodeId(1));
+        (scenario.close, scenario.options.deadline) = (ms(21_500), Some(ms(21_500)));
+        let items = (scenario.run().reports.into_iter()).flat_map(|report| report.items);
+        let accepted = (items.take(50 * 30)).filter(|item| item.verdict.receipt().is_some());
+        assert_eq!(accepted.count(), 50 * 30, "{faulty_count} {fault:?}");
+    }
+}
+
+/// The uplink carries them all in 1.3 s.
+#[test]
+fn transfers_of_a_broker_do_not_cost_the_delay_of_a_busy_node_each() {
+    let mut scenario = Scenario::new(20, ms(500));
+    (scenario.shared_profile, scenario.bid_count) = (Profile::Carrier, 100);
+    (scenario.uplink, scenario.read_delay) = (Some(create_uplink(40_000)), ms(600));
+    (scenario.close, scenario.options.deadline) = (ms(4_000), Some(ms(4_000)));
+    assert_eq!(scenario.run().count_items(None), 20 * 100);
+}
+
 /// TCP needs six round trips for each upload, and the uplink 0.12 s.
 #[test]
 fn long_upload_leaves_a_node_whose_round_trip_has_risen() {

@@ -164,6 +164,67 @@ fn entry_node_that_has_reported_the_submission_need_not_return() {
     }
 }
 
+/// The entry node resets the upload. It answers each query, but never signs a refusal.
+#[test]
+fn entry_node_without_the_closed_set_delays_the_verdict_by_one_poll() {
+    let create_answers = |state| {
+        Response::Answers(Answers {
+            storage: Some(Storage {
+                state,
+                batch: None,
+                is_admitting: false,
+                has_quorum: true,
+                is_lagging: true,
+            }),
+            ..Answers::default()
+        })
+    };
+    let error = Response::Error(ApiError::new(ErrorCode::NotAvailable, "restoring"));
+    for (entry_response, expected, max_seconds) in [
+        (error, Reason::Late, 7),
+        (create_answers(StorageState::Missing), Reason::Late, 7),
+        (
+            create_answers(StorageState::Stored),
+            Reason::NotRecordedBeforeClose,
+            1,
+        ),
+    ] {
+        let committee = create_offline_committee();
+        let submission = create_submission(&committee, 0);
+        let ids = submission.header().item_ids.clone();
+        let options = DeliveryOptions {
+            first_node: Some(ENTRY_NODE),
+            ..DeliveryOptions::default()
+        };
+        let (mut now, health) = (Duration::ZERO, NodeHealth::new(&committee, 1));
+        let mut transfer = Transfer::new(&committee, vec![submission], now, options);
+        while transfer.next_wakeup().is_some() {
+            let commands = transfer.poll_commands(now, &health);
+            now += Duration::from_millis(10);
+            for command in commands {
+                let Command::Send(id, request) = command else {
+                    continue;
+                };
+                let response = match (request.node, &request.call) {
+                    (_, Call::Heartbeats) => continue,
+                    (ENTRY_NODE, Call::Submit { .. }) => Response::Failed("reset".into()),
+                    (ENTRY_NODE, _) => entry_response.clone(),
+                    (node, _) => {
+                        Response::Answers(refuse_items(&committee, node, &ids, Reason::Late))
+                    }
+                };
+                health.handle_response(now, &request, &response);
+                transfer.handle_response(now, &health, id, response);
+            }
+        }
+        assert_eq!(transfer.get_items(0)[0].verdict.reason(), Some(expected));
+        assert!(
+            now < Duration::from_secs(max_seconds),
+            "{expected}: {now:?}"
+        );
+    }
+}
+
 /// Each check waits 6 s for the entry node, and at most eight submissions collect refusals at once.
 #[test]
 fn late_checks_do_not_block_queued_submissions() {
@@ -416,4 +477,46 @@ fn unavailable_node_does_not_keep_the_others_from_being_asked_again() {
     );
     assert_eq!(reasons, [Some(Reason::Late); 2]);
     assert!(now < 2 * RECOVERY_TIME, "{now:?}");
+}
+
+/// The round is held until its extension, and no upload gets a verdict after that.
+#[test]
+fn resumed_transfer_uploads_everything_after_an_extension_without_waiting_for_receipts() {
+    const EXTENSION_TIME: Duration = Duration::from_secs(30);
+    let committee = create_offline_committee();
+    let submissions = Vec::from_iter((0..6).map(|seed| create_submission(&committee, seed)));
+    let (mut now, health) = (Duration::ZERO, NodeHealth::new(&committee, 1));
+    let mut transfer = Transfer::new(&committee, submissions, now, DeliveryOptions::default());
+    transfer.mark_resent();
+    let mut uploaded_ids = std::collections::HashSet::new();
+    while now < EXTENSION_TIME + Duration::from_secs(5) {
+        let commands = transfer.poll_commands(now, &health);
+        now += Duration::from_millis(10);
+        for command in commands {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let is_stored = match &request.call {
+                Call::Submit { submission, .. } => {
+                    uploaded_ids.insert(Some(submission.id()));
+                    true
+                }
+                Call::Outcomes { query, .. } => uploaded_ids.contains(&query.submission),
+                _ => continue,
+            };
+            let mut response = create_missing_response(now >= EXTENSION_TIME, false);
+            if let Response::Answers(Answers {
+                storage: Some(storage),
+                ..
+            }) = &mut response
+                && is_stored
+            {
+                storage.state = StorageState::Replicated;
+            }
+            transfer.handle_progress(now, &health, id, 0);
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+    }
+    assert_eq!(uploaded_ids.len(), 6);
 }

@@ -110,6 +110,8 @@ pub struct Scenario {
     pub proxy: Option<Proxy>,
     /// The number of frames in which each submission is sent. Frames of parallel requests interleave.
     pub frame_count: usize,
+    /// Whether the start of a cancelled request is in the client's send buffer, and still crosses the uplink.
+    pub has_send_buffer: bool,
     /// How many submissions of each carrier an earlier transfer has delivered.
     pub delivered_count: usize,
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
@@ -117,6 +119,8 @@ pub struct Scenario {
     pub is_client_shared: bool,
     /// The profile of that one client.
     pub shared_profile: Profile,
+    /// The seed of the first client, which selects its order of the nodes.
+    pub client_seed: u32,
     /// The first `faulty_count` nodes have `fault`.
     pub fault: Fault,
     pub faulty_count: u8,
@@ -149,9 +153,11 @@ impl Scenario {
             stall_time: Duration::ZERO,
             proxy: None,
             frame_count: 1,
+            has_send_buffer: false,
             delivered_count: 0,
             is_client_shared: true,
             shared_profile: Profile::Pooled,
+            client_seed: 0,
             fault: Fault::Killed,
             faulty_count: 0,
             slowed_count: 0,
@@ -183,7 +189,7 @@ impl Scenario {
         };
         let create_client = |seed| {
             let (health, mut link) = (
-                NodeHealth::with_profile(&committee, seed, profile),
+                NodeHealth::with_profile(&committee, seed + u64::from(self.client_seed), profile),
                 Link::default(),
             );
             let node_count = if self.is_client_shared {
@@ -222,6 +228,7 @@ impl Scenario {
             entry_nodes: HashMap::new(),
             uploaded_nodes: HashMap::new(),
             submissions: HashMap::new(),
+            first_ids: HashMap::new(),
             certified_at: HashMap::new(),
             unreported: HashMap::new(),
             presented: HashSet::new(),
@@ -331,6 +338,8 @@ struct Model {
     uploaded_nodes: HashMap<usize, NodeSet>,
     /// The transfer and the id of each submission, by its first item.
     submissions: HashMap<ItemId, (usize, Digest)>,
+    /// The first item of each item's submission. A query names only the items without a verdict.
+    first_ids: HashMap<ItemId, ItemId>,
     /// When an entry node has a submission's arrival certificate.
     certified_at: HashMap<(ItemId, NodeId), Duration>,
     /// The submissions of a transfer at a node whose certificates no answer has had.
@@ -368,6 +377,12 @@ impl Model {
             .iter()
             .map(|submission| (submission.header().item_ids[0], (index, submission.id())));
         self.submissions.extend(ids);
+        for ids in submissions
+            .iter()
+            .map(|submission| &submission.header().item_ids)
+        {
+            self.first_ids.extend(ids.iter().map(|id| (*id, ids[0])));
+        }
         for submission in &submissions[..self.scenario.delivered_count] {
             let ids = submission.header().item_ids.iter();
             self.decided_at.extend(ids.map(|id| (*id, time)));
@@ -500,7 +515,9 @@ impl Model {
         let (node, client_index) = (request.node, key.0 % self.clients.len());
         let is_blocked = part_index >= SOCKET_BUFFER_SUBMISSION_COUNT
             && self.get_fault(now, node) == Some(Fault::Paused);
-        if is_blocked || !self.pending.contains_key(&key) {
+        let is_buffered =
+            self.scenario.has_send_buffer && part_index < SOCKET_BUFFER_SUBMISSION_COUNT;
+        if is_blocked || !(is_buffered || self.pending.contains_key(&key)) {
             return;
         }
         let (part, size) = match &request.call {
@@ -900,9 +917,10 @@ impl Model {
         ids: &[ItemId],
         wait: Duration,
     ) -> Option<Response> {
-        let (committee, decided_at) = (&self.committee, self.decided_at.get(&ids[0]));
-        let is_closed = now >= self.get_seal_time(ids[0]);
-        let storage = self.get_storage(now, request.node, ids[0]);
+        let first_id = *self.first_ids.get(&ids[0]).unwrap_or(&ids[0]);
+        let (committee, decided_at) = (&self.committee, self.decided_at.get(&first_id));
+        let is_closed = now >= self.get_seal_time(first_id);
+        let storage = self.get_storage(now, request.node, first_id);
         let entry_node = match &request.call {
             Call::Outcomes { query, .. } => query.entry_node,
             _ => None,
@@ -914,7 +932,7 @@ impl Model {
         let reports_lag = storage.is_lagging && request.get_path().contains("report_lag=true");
         let is_newly_certified = arrived_at + ms(5_000) > self.scenario.close
             && self.count_arrival_signers(now, request.node) >= 14
-            && (self.certified_at.get(&(ids[0], request.node)))
+            && (self.certified_at.get(&(first_id, request.node)))
                 .is_some_and(|time| arrived_at < *time && *time <= now)
             && self.certify_delay(now, request.node).is_some();
         let answers = match self.get_fault(now, request.node) {
@@ -947,7 +965,7 @@ impl Model {
                 delay: self.certify_delay(now, request.node),
                 arrivals: match wait.is_zero() {
                     true => Vec::new(),
-                    false => self.take_arrivals(now, request.node, ids[0]),
+                    false => self.take_arrivals(now, request.node, first_id),
                 },
             },
         };

@@ -448,6 +448,19 @@ fn known_issue_truncated_upload_has_fewer_accepted_bids_behind_a_proxy() {
     );
 }
 
+/// Three round trips are left, in which the uplink carries about 320 bids.
+#[test]
+fn truncated_upload_behind_a_distant_proxy_does_not_wait_for_its_window() {
+    let [.., (scenario, _)] = create_scenarios(12_000, 600);
+    let scenario = Scenario {
+        added_delay: ms(100),
+        proxy: Some(Proxy::Streaming),
+        ..scenario
+    };
+    let accepted_count = set_known_close(scenario, ms(800)).run().count_items(None);
+    assert!(accepted_count >= 5 * 280, "{accepted_count}");
+}
+
 #[test]
 fn fast_upload_to_a_distant_busy_node_is_complete() {
     let proxies = [Proxy::Streaming, Proxy::Buffering].map(Some);
