@@ -6,7 +6,6 @@
 //! |---|---|
 //! | `transfer` | Runs the uplink and the deliveries, and routes the responses |
 //! | `uplink` | Which queued submissions go next, and in which requests |
-//! | `entry_check` | Whether the entry node runs, before a last upload fills the uplink |
 //! | `rate_probe` | Whether another node is faster than a slow entry node |
 //! | `requests`, `replies` | The transitions of a submission's state, on time and on responses |
 //! | `submission` | That state, and what else is known about the submission |
@@ -18,7 +17,6 @@
 mod attempt;
 mod context;
 mod downlink;
-mod entry_check;
 mod items;
 mod own_check;
 mod rate_probe;

@@ -194,11 +194,10 @@ fn send_queries(context: &mut Context, uplink: &Uplink, deliveries: &mut [Delive
     }
 }
 
-/// Keeps a heartbeat stream from each node that owes one of the `deliveries` the answer to an upload,
-/// and from those that the `uplink` checks.
-fn update_heartbeats(context: &mut Context, uplink: &Uplink, deliveries: &[Delivery]) {
+/// Keeps a heartbeat stream from each node that owes one of the `deliveries` the answer to an upload.
+fn update_heartbeats(context: &mut Context, deliveries: &[Delivery]) {
     let attempts = deliveries.iter().flat_map(|delivery| &delivery.attempts);
-    let mut nodes = uplink.get_checked_nodes();
+    let mut nodes = NodeSet::default();
     for attempt in attempts.filter(|attempt| attempt.is_upload()) {
         nodes.insert(attempt.node);
         // A stream that has failed is not requested again until the node is heard.
@@ -264,7 +263,7 @@ impl Operation for Transfer {
                 send_queries(context, uplink, deliveries);
             }
         }
-        update_heartbeats(context, uplink, deliveries);
+        update_heartbeats(context, deliveries);
         let is_finished = (deliveries.iter()).all(|delivery| delivery.state == State::Finished);
         let needs_uplink = context.health.profile == Profile::Carrier
             && (is_yielding || uplink.get_oldest_leader().is_some());

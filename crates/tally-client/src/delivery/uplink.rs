@@ -11,12 +11,11 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use tally_protocol::NodeId;
 use tally_protocol::api::{HEARTBEAT_INTERVAL, MAX_PRECEDING_COUNT};
-use tally_protocol::{NodeId, NodeSet};
 
 use super::attempt::Purpose;
 use super::context::{CLOCK_MARGIN, Context, FINAL_PERIOD, REPLY_MARGIN, USUAL_DELAY};
-use super::entry_check::EntryCheck;
 use super::rate_probe::Path;
 use super::submission::{Delivery, State};
 use crate::{Call, RequestId, SUBMISSION_SIZE};
@@ -85,7 +84,6 @@ pub(super) struct Uplink {
     max_rate: Option<f64>,
     /// Whether a heartbeat has been late, which shows a busy node or a rise in latency.
     is_node_busy: bool,
-    entry_check: Option<EntryCheck>,
 }
 
 /// Returns the indices of the queued `deliveries`, in the order of their uploads. Those that a node has
@@ -112,11 +110,6 @@ impl Uplink {
     pub fn get_remaining_size(&self, deliveries: &[Delivery]) -> usize {
         let queued = (deliveries.iter()).filter(|delivery| delivery.state == State::Queued);
         self.get_flight_size() + queued.map(Delivery::get_size).sum::<usize>()
-    }
-
-    /// Returns the nodes whose heartbeats an [`EntryCheck`] needs.
-    pub fn get_checked_nodes(&self) -> NodeSet {
-        (self.entry_check.as_ref()).map_or_else(NodeSet::default, |check| check.nodes)
     }
 
     /// Returns the delivery of the oldest upload. The later ones share its fate, and so need not ask.
@@ -195,10 +188,6 @@ impl Uplink {
         deliveries: &mut [Delivery],
     ) -> Option<()> {
         self.check_heartbeats(context);
-        let ended_check = (self.entry_check).take_if(|check| check.poll_end(context));
-        if self.entry_check.is_some() {
-            return None;
-        }
         let mut indices = list_queued(deliveries);
         let sizes = Vec::from_iter(indices.iter().map(|index| deliveries[*index].get_size()));
         let (first, window) = (&deliveries[*indices.first()?], self.window.max(MIN_WINDOW));
@@ -219,17 +208,9 @@ impl Uplink {
         let node = deliveries[indices[0]].select_entry_node(context)?;
         let is_direct = context.health.get_record(node).is_direct;
         let round_trip = context.health.get_round_trip(node);
-        let rest_size = sizes[1..].iter().sum::<usize>();
-        let is_short = rest_size < window;
-        if self.flights.is_empty() && ended_check.is_none() {
-            self.entry_check = EntryCheck::start(context, node, sizes[0] + rest_size, is_short);
-            // The first submission of a long upload keeps a slow uplink busy meanwhile.
-            if self.entry_check.is_some() && is_short {
-                return None;
-            }
-        }
+        let is_short = sizes[1..].iter().sum::<usize>() < window;
         let time_left = context.get_time_left().unwrap_or_default();
-        let max_size = match context.is_final() && self.entry_check.is_none() {
+        let max_size = match context.is_final() {
             true if takes_all || is_direct && is_short => MAX_PIPELINED_SIZE,
             true if self.window == 0 && !self.flights.is_empty() => {
                 match time_left < MIN_ROUND_TRIP_COUNT * round_trip {
