@@ -29,3 +29,5 @@ A probe halves the bytes in flight. If the round trip stays within a quarter of 
 
 **What remains.** Recovery takes 2.5 s, mostly because the round trip is the lowest of four samples, and the probe needs two round trips. The restored window is requested at once, which queues 370 ms.
 A rise to 160 ms leaves 75% of the rate, and one beyond 750 ms still shrinks the window. During pacing, a rise to 200 ms alternates between stops and queues of 360 ms, at 70%.
+
+**On separate machines,** with other hosts, each peer's flow into the slowed nodes stayed at 36 to 57 Mbit/s, and every bid was decided 4 s after the close instead of 12. With [the drain's fix](bug-superseded-readmission-holds-the-drain.md) too, [the result](time-table.md#the-ninth-table-the-released-code) took 4.9 and 6.0 s.

@@ -14,3 +14,5 @@ A node awaits a stored, timely batch until it has seven acknowledgements.
 **What remains.** The wait is as before if the origin omitted some of the submission's bids, since the ids then differ.
 
 **Test.** `stored_readmission_is_awaited_only_until_another_batch_has_got_its_submission_ordered`.
+
+**On separate machines,** two later runs closed their sets after 3.9 and 3.2 s. Whether either had such a readmission was not checked.

@@ -143,3 +143,41 @@ The result took 9.8 s on idle machines: 4.3 s for the shards' seals, 3.4 s until
 
 Does Tenfold meet its targets with the released code? No run of this size has had the rewritten delivery, the smaller receipts or the faster upload of the manifest. It needs the second question's 63 machines, and 20 for the generators.
 While one firm then serves the audit, a third of the machines repeat Marketplace, to see whether its seal still waits for a timeout, and the sustained rate of one machine.
+
+### Tenfold with `e082d41c`
+
+One run, with seed 7102, on hosts with processors of family 26, and 21 generators' machines. The build lacks only the client's last change. **It met every target of the round,** and all 30,000 curves were exact.
+
+| Step | Time | Target |
+|---|---|---|
+| Timely bids lost | 0, with 7,994,656 counted | 0 |
+| From signing the proposal until generator 1 had the terms | 4.2 s | 6 s |
+| Receipt p50; p99; p99 of the worst 10 s | 0.36; 0.61; **0.74** s | 1 s |
+| From the close to the result, at the median node | **4.0 s** | 8 s |
+| From there until 50%, 99% and all of the pages had their lanes | 0.8, 2.1, 2.6 s | |
+| 7,637,282 declarations, sent at once 50 s after the close | 18.4 s | 90 s |
+| Concluding | 18.6 s | 20 s |
+| `round audit --full` of 34.6 GB at a round trip of 30 ms, in 2.9 GiB and 1,050 CPU seconds | 455 s | It passed |
+
+| Phase, in s after the close | 50% of the firms | 90% | The last |
+|---|---|---|---|
+| Every bid decided, and every proof checked | 0.46 | 0.46 | 0.46 |
+| Set closed | 2.55 | 2.55 | 2.55 |
+| Totals decoded | 3.86 | 3.87 | 3.97 |
+| Result certified | 3.99 | 4.00 | 4.07 |
+
+| Median vCPUs of 8 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in; out | Requests/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The last 120 s, the coordinator's machine | 1.25 | 0.28 | 0.20 | 0.16 | 1.01 | 0.19 | **4.68** | 5% | 560; 630 | 648 |
+| The others | 1.27 | 0.27 | 0.18 | 0.15 | 0.96 | 0.29 | **4.73** | 5% | 559; 626 | 526 |
+| Until the closed set, the coordinator's | **3.37** | 0.25 | 0.22 | 0.07 | 0.92 | 0.14 | 2.87 | 1% | 558; 45 | 2,570 |
+| The others | 0.66 | 0.23 | 0.04 | 0.04 | 0.57 | 0.11 | **6.34** | 1% | 16; 320 | 2,446 |
+| Until the result, the coordinator's | **3.21** | 0.11 | 0.24 | 0.23 | 0.81 | 0.10 | 3.20 | 8% | 638; 674 | 473 |
+| The others | 0.00 | 0.07 | 0.02 | 0.03 | 0.19 | 0.02 | **7.72** | 0% | 7; 2 | 205 |
+| The declarations, the coordinator's | 2.41 | 0.51 | 0.49 | 0.58 | 0.92 | 0.12 | 2.80 | 13% | 605; 659 | 2,778 |
+
+- **The result is at 1.5 times its limit** of 2.6 s, which is the grace and 0.6 s of messages, and counts no decryption. The other 1.4 s are the exchange of shares and their combination, on the coordinators alone.
+- **There is no tail:** 0.07 s. The last firm's host withheld 0.56 vCPUs against 0.33. The busiest of the 63 machines still had 2.4 vCPUs idle in the burst.
+  In the earlier run one had lost 3.6, so **the lower p99 may be the hosts' as much as the code's.**
+- **Replica steps over 50 ms of processor time:** 1,279 on the 63 machines, of which 1,273 were in the shards during the declarations, and two in the burst. Their median was 60 ms, and the longest 233. Polling took most of 789 of those, and handling inputs most of 484.
+- The auditor read from the one firm that I kept running, at 76 MB/s, with 2.3 of its 8 vCPUs busy. That is 2.3 MB in flight, as at 80 ms, so [the connection's window](streaming-audit.md) limits it. Its list of bids equalled the carriers and lanes with receipts.

@@ -1,5 +1,7 @@
 # Where the time of a round goes
 
+The tables are in the order of the runs. [The last one](#the-ninth-table-the-released-code) is of the released code, and is followed by [every target](#the-targets-and-what-stands-in-the-way).
+
 ## The question
 
 Which phase and which resource keep Thursday and Last-second from their limits, with 21 firms on separate machines?
@@ -387,7 +389,7 @@ and what do smaller receipts gain in Thursday's declarations? That needs the sev
 
 ## The eighth table: `0c5d6a0d`
 
-One run each, with the seeds of the third table. **These hosts had a newer processor** (family 26), on which Thursday's workers took 0.29 vCPUs against 0.45, with unchanged verification. So a gain over the sixth table is not all the code's.
+One run each, with the seeds of the third table. **These hosts were faster:** Thursday's workers took 0.29 vCPUs against 0.45, with unchanged verification. Their processors were of family 26, and the earlier ones' family was not recorded. So a gain over the sixth table is not all the code's.
 The generators' machines were selected as before, and their p99 lag was at most 20 ms. No result was held, and every curve was exact. The limit still assumes 13,000 bids/s, which these nodes exceed.
 
 | Round | Lost | Receipt p50; p99 | Every bid decided | Set closed | Result certified | Limit | Pages: 50%, 99% | Sent / payload; connections |
@@ -420,3 +422,61 @@ The generators' machines were selected as before, and their p99 lag was at most 
 - Thursday's 753,509 declarations took 18.0 s, and concluding 8.2 s. The opening took 4.2 s.
 - **The slowed nodes of Marketplace now keep 36 to 57 Mbit/s from each peer,** and every bid was decided after 4 s instead of 12. That exposed [a timeout of the drain](bug-superseded-readmission-holds-the-drain.md): the machines were idle for 20 s.
 - **The 106 were the ends of three uploads** of 150 to 182 bids. Two were at a slowed node, one of them from a generators' machine with 5 vCPUs of steal. The third went to a paused node, and then asked two more paused ones.
+
+## The ninth table: the released code
+
+One run each of `05bf824d`, on 21 of the machines of [Tenfold's last run](scaling-by-machines.md#tenfold-with-e082d41c), whose table is there. The last row has `e082d41c`. The 16 generators' machines had a p99 lag of 10 ms.
+No result was held, and every curve was exact. The limit is 3.0 s: the links carry 41,000 bids/s, so the spike's queue ends 2.4 s after the close, and messages take 0.6 s. For the last row it is 2.6 s.
+
+| Round | Lost | Receipt p50; p99 | Every bid decided | Every proof checked | Set closed | Result certified | Pages: 50%, 99%, all | Sent / payload; connections |
+|---|---|---|---|---|---|---|---|---|
+| Marketplace, paused | **8** | 0.39; 6.4 | 3.4, 4.4, 5.2 | 3.4, 8.4, 10.1 | 3.9 | **6.0,** 9.0, 10.6 | 0.7, 3.2, 33 | 1.08; 1.8 |
+| Its last 60 s | 0 | 0.43; 3.9 | 2.0, 2.5, 2.5 | 2.0, 3.0, 4.7 | 2.4 | **3.9,** 4.1, 5.3 | 0.8, 1.9, 2.1 | 1.05; 1.2 |
+| Paused | 0 | 0.42; 5.5 | 2.9, 3.9, 3.9 | 2.9, 9.4, 13.1 | 3.2 | 4.9, 9.9, 13.7 | 0.7, 3.2, **never** | 1.09; 1.8 |
+| Killed | 0 | 0.43; 4.8 | 6.0, 6.0, 6.1 | 6.0, 6.0, 6.1 | 6.2 | 7.7, 7.7, 7.8 | 0.7, 1.2, 23 | 1.06; 1.4 |
+| 40,000 bids/s for 30 s | 0 | 0.49; 1.18 | 0.5, 0.5, 0.5 | 0.5, 0.5, 0.5 | 2.3 | 3.3, 3.3, 3.4 | 0.5, 0.8, 0.9 | 1.04; 1.4 |
+
+| Window, median vCPUs of 8 | Workers | API | Peers | Replica | Outside | Steal | Idle | Disk busy | Mbit/s in | Requests/s | Bids/s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| No fault, the last 10 s | 3.20 | 0.41 | 0.34 | 0.25 | 1.30 | 0.19 | 2.06 | 10% | **1,370** | 1,379 | 33,525 |
+| Until the closed set, at 2.4 | **4.06** | 0.37 | 0.40 | 0.26 | 1.00 | 0.42 | 1.13 | 12% | 1,188 | 2,999 | 61,175 |
+| Until the result, at 4.0 | 3.50 | 0.13 | 0.10 | 0.19 | 0.50 | 0.12 | 3.21 | 14% | 294 | 2,241 | |
+| The whole paused round, the last 10 s | 3.08 | 0.47 | 0.34 | 0.26 | 1.32 | 0.18 | 2.18 | 9% | **1,313** | 1,843 | 29,496 |
+| Until the closed set, at 3.9 | 2.68 | 0.58 | 0.32 | 0.24 | 1.20 | 0.35 | 2.43 | 11% | 843 | 4,398 | 47,263 |
+| Until the result, at 9.0 | **3.86** | 0.67 | 0.06 | 0.18 | 0.97 | 0.24 | 1.75 | 31% | 108 | 6,365 | |
+| 40,000 bids/s, the last 25 s | 3.35 | 0.39 | 0.36 | 0.23 | 1.29 | 0.41 | 1.86 | 10% | **1,416** | 822 | 40,042 |
+
+- **Marketplace is at 1.3 times its limit, and at 1.6 to 2.0 with paused nodes.** The spike waits for the links. The drain did not time out again, but whether these two runs had such a readmission was not checked.
+- **The last nodes** were the two slowed ones, which fetch the spike over 300 ms with three vCPUs idle. Without a fault, the last one lost 2.7 vCPUs to its host.
+- **One run broke the timing of P2.** 24 bids, none of them timely, got their refusals 19 s after the close. I did not trace them. A slowed node had its result only after 13.7 s.
+- **A few pages are slow after a fault:** 7 to 198 of 150,000 needed over 5 s, and one had no result when its generator ended. That is not traced either.
+
+## The targets, and what stands in the way
+
+Each figure is one run on separate machines, unless stated. `0c5d6a0d`, `e082d41c` and `05bf824d` ran on fast hosts. The sixth table's took half as long again for Thursday's proofs, so the rows for 2 vCPUs are met with less margin there, or not at all.
+
+| Target | Measured | Build | What stands in the way, if it is missed |
+|---|---|---|---|
+| Thursday's result within 3.5 s; 4.5 s with paused nodes | 3.2; 3.9 s | `0c5d6a0d` | |
+| Thursday no slower than 0.4.0, whose p99 was 0.99 and 1.16 s | **2.2 s** in the worst 10 s | `0c5d6a0d` | One host withheld half of a node, and [a bid waits for its entry node](receipt-tail.md). The same machines had 0.73 s at 8,000 bids/s. Side by side, `38ee1a20` had 1.02 s and 0.4.0 1.16. |
+| Marketplace's result within 2.5 s of the last proof | 2.0 s | `05bf824d` | |
+| 99% of its pages within 3 s more | 1.9 s; **3.2 s** with paused nodes | `05bf824d` | Both paused runs had 3.0 to 3.4 s on every generators' machine, and the killed one 1.2 s. So it is probably the timeout at a silent node. |
+| 10,000 bids/s on 2 vCPUs, with a p99 under 1 s | **8,000.** At 10,000 the p99 is 1.89 s. | `0c5d6a0d` | The median machine has 0.37 vCPUs idle at 10,000, and the three busiest under 0.07. The kernel, the tunnel and the host take 0.63, as much as the workers. |
+| 40,000 bids/s on 8 vCPUs | None lost, but a p99 of **1.18 s.** 35,000 had 0.81 s. | `e082d41c`; `528768cd` | The link: 1,416 Mbit/s in and 1,504 out, of about 1,450, with 1.9 vCPUs idle. |
+| The result within 35 s of a split's end | 27 s, and none lost | `0c5d6a0d` | |
+| Thursday's declarations within 15 s | **18.0 s** | `0c5d6a0d` | Both vCPUs are busy throughout. The workers get 0.5 to 0.8, and a node answers six queries a submission. [Their costs](compact-receipts.md) |
+| Tenfold: none lost, p99 under 1 s, result within 8 s, audit | 0; 0.74 s; 4.0 s; passed | `e082d41c` | |
+| Its opening within 6 s, declarations 90 s, conclusion 20 s | 4.2; 18.4; 18.6 s | `e082d41c` | The opening excludes about 1 s for reading the sheets. |
+| No replica step over 50 ms | **Up to 233 ms** | `e082d41c` | 1,273 of the 1,279 longer steps were the shards', during the declarations. Which function takes that time was not profiled. |
+| A faulty combiner costs at most 3 s | With two slow ones, 2.0, 2.0 and **4.3 s** from the closed set; under 1.3 s with dead or lying ones | Seven local nodes | [Two timeouts in a row](shares-from-bases.md#faulty-combiners) |
+| Four machines sustain 150,000 bids/s with a p99 under 1 s | 152,000, at **1.99 s** | `0a828969` | The median machine is a third idle, and some hosts withheld 2.7 to 3.5 vCPUs. It was not repeated. |
+| They sustain 3.2 times the rate of one | **2.8** on 2 vCPUs, at a p99 of 1.6 s | `d4a4b5e5` | The coordinator's machine had 0.08 vCPUs idle. Pages have since moved off it, and the ratio was not measured again. The 35,000 and 152,000 differ in their p99 and bid size. |
+| Toward 240,000 bids/s | **195,000** | `0a828969` | [Four links end at 204,000.](scaling-by-machines.md#what-stops-four-machines) |
+| 14 firms each lose a machine | None lost | `0a828969` | |
+| Last-second loses none, with results within 15 s, or 23 s with faults | 0, 0, 0; 8.7, 12.4, 11.9 s | `0c5d6a0d` | |
+| Marketplace likewise, within 9 s, or 17 s | 0 and 3.9 s; killed, 0 and 7.7 s; paused, **8** and 0 in two runs, 6.0 and 4.9 s | `05bf824d` | The upload needed 1,194 ms, and had 54 ms to spare. It began 90 ms late, and left a paused node after 358 ms. Two earlier builds lost 24 and 106, also at slowed nodes. [A check of the entry node](entry-check.md) was left out. |
+| At most 1.2 times the payload and 2 connections; 1.5 and 3 with faults | 1.08 and 1.5; 1.18 and 1.9 | Both of those | |
+| A local burst of 120,000 and of 240,000 loses none, three times | 0, 0, 0; and 0, 0, **59** | `c445cae2` | 240,000 is [at the limit](last-second-burst.md) of four nodes with two cores, which then read uploads too late. Another machine [lost thousands](entry-check.md#why-it-was-left-out). |
+| Beyond that the round is held | Held at 11,674 and 26,553 lost; **not** at 2,870 | Four local nodes | [A hold needs evidence at most nodes.](overrun-hold.md) The threshold was halved afterwards, without another run. The 8 and the 59 were not held. |
+| A flood loses no valid bid of pooled clients | [None lost](pooled-flood.md) | `8e403d59` | Not repeated with the rewritten delivery. |
+| The delivery code has at most 1,907 lines | **2,691** | `05bf824d` | [Each remaining rule saves bids in some case.](delivery-machine.md#what-stands-in-the-way) |
