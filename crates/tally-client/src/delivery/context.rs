@@ -51,6 +51,8 @@ pub(super) struct SharedState {
     pub proven_delay: Duration,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
+    /// Whether a node still admitted items when `deadline` had expired, as it does after an extension.
+    pub is_extended: bool,
     /// Whether no submission is queued or pipelined.
     pub is_uplink_free: bool,
     pub created_at: Duration,

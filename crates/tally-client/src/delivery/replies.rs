@@ -306,6 +306,7 @@ impl Delivery {
             }
             return None;
         }
+        context.state.is_extended |= context.has_expired();
         if nodes.recovering.contains(node) {
             nodes.recovering.remove(node);
             nodes.uploaded.remove(node);

@@ -24,7 +24,8 @@ impl Delivery {
     /// Makes the transitions that follow from the verdicts, the errors and the deadline.
     pub fn update_state(&mut self, context: &mut Context) {
         // A query gets a refusal as well as an upload does.
-        let is_late = context.state.is_closing || context.has_expired() && self.uploads.is_empty();
+        let is_late = context.state.is_closing
+            || context.has_expired() && !context.state.is_extended && self.uploads.is_empty();
         match self.state {
             State::Finished | State::Explaining(_) => {}
             _ if self.tracker.is_complete() => {

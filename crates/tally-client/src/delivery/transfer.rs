@@ -86,6 +86,7 @@ impl Transfer {
                 target: (options.first_node).filter(|node| committee.nodes().contains(*node)),
                 proven_delay: Duration::ZERO,
                 is_closing: false,
+                is_extended: false,
                 lagging_nodes: NodeSet::default(),
                 is_uplink_free: false,
                 created_at: now,

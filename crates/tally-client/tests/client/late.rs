@@ -482,11 +482,22 @@ fn unavailable_node_does_not_keep_the_others_from_being_asked_again() {
 /// The round is held until its extension, and no upload gets a verdict after that.
 #[test]
 fn resumed_transfer_uploads_everything_after_an_extension_without_waiting_for_receipts() {
+    // The transfer does not learn the new deadline.
+    for deadline in [None, Some(Duration::from_secs(2))] {
+        check_uploads_after_an_extension(deadline);
+    }
+}
+
+fn check_uploads_after_an_extension(deadline: Option<Duration>) {
     const EXTENSION_TIME: Duration = Duration::from_secs(30);
     let committee = create_offline_committee();
     let submissions = Vec::from_iter((0..6).map(|seed| create_submission(&committee, seed)));
     let (mut now, health) = (Duration::ZERO, NodeHealth::new(&committee, 1));
-    let mut transfer = Transfer::new(&committee, submissions, now, DeliveryOptions::default());
+    let options = DeliveryOptions {
+        deadline,
+        ..DeliveryOptions::default()
+    };
+    let mut transfer = Transfer::new(&committee, submissions, now, options);
     transfer.mark_resent();
     let mut uploaded_ids = std::collections::HashSet::new();
     while now < EXTENSION_TIME + Duration::from_secs(5) {
@@ -518,5 +529,5 @@ fn resumed_transfer_uploads_everything_after_an_extension_without_waiting_for_re
             transfer.handle_response(now, &health, id, response);
         }
     }
-    assert_eq!(uploaded_ids.len(), 6);
+    assert_eq!(uploaded_ids.len(), 6, "{deadline:?}");
 }
