@@ -51,9 +51,10 @@ A fault is one action on a group of processes. A firm had one to three machines.
 | 3 | A cancellation 5 s before the close lost to the seals if only the control log lacked a quorum. The round was decrypted. | 3 of 3; an extension was adopted | Fixed: adopted in 4 of 4 |
 | 4 | If one shard's outage spans the claim deadline, the status shows a later one. The other shards have closed, and refuse claims before it as `late`. | 5 of 5; 0 of 3 with a shorter outage | **Open,** with an expected failure |
 | 5 | The public count of a draw's losers was a lower bound, but was shown as exact. | 8 shown, 21 true | It now says "at least" |
-| 6 | A `submit` that waits through a hold stops uploading if receipts are slow after the extension. Its other bids are `late`. | 33 of 37 resumed commands, and 2 of 35 first runs | **Open** for resumed commands: 11 of 27 lost 16 to 38 of 60 bids, or 207 to 378 of 400. First runs: 0 of 28. It has no expected failure. |
+| 6 | A `submit` that waits through a hold stops uploading if receipts are slow after the extension. Its other bids are `late`. | 33 of 37 resumed commands, and 2 of 35 first runs | Fixed in two steps. After the first, 11 of 27 resumed commands still lost 16 to 38 of 60 bids, or 207 to 378 of 400. After the second, none of 64 commands lost any. |
 
-Finds 1 to 3 were rechecked on e082d41c, and find 6 on 05bf824d.
+Finds 1 to 3 were rechecked on e082d41c, and the first step of find 6 on 05bf824d. Its second step came after the last pass, and its author ran the tester's script four times.
+A command with `--round` never learns the new deadline, so it kept asking for its submissions in place of uploading them. The first step's test had no deadline.
 
 To reproduce find 6, stop all four nodes from 3.5 s before the close until 13 s after it. Meanwhile start `submit` with 60 bids, kill it, and start it again.
 Extend the held round by 12 s, and starve the nodes' worker threads until the new close. Without the starved workers, or without the hold, nothing is lost.
