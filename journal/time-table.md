@@ -476,7 +476,7 @@ Each figure is one run on separate machines, unless stated. `0c5d6a0d`, `e082d41
 | Last-second loses none, with results within 15 s, or 23 s with faults | 0, 0, 0; 8.7, 12.4, 11.9 s | `0c5d6a0d` | |
 | Marketplace likewise, within 9 s, or 17 s | 0 and 3.9 s; killed, 0 and 7.7 s; paused, **8** and 0 in two runs, 6.0 and 4.9 s | `05bf824d` | The upload needed 1,194 ms, and had 54 ms to spare. It began 90 ms late, and left a paused node after 358 ms. Two earlier builds lost 24 and 106, also at slowed nodes. [A check of the entry node](entry-check.md) was left out. |
 | At most 1.2 times the payload and 2 connections; 1.5 and 3 with faults | 1.08 and 1.5; 1.18 and 1.9 | Both of those | |
-| A local burst of 120,000 and of 240,000 loses none, three times | 0, 0, 0; and 0, 0, **59** | `c445cae2` | 240,000 is [at the limit](last-second-burst.md) of four nodes with two cores, which then read uploads too late. Another machine [lost thousands](entry-check.md#why-it-was-left-out). |
-| Beyond that the round is held | Held at 11,674 and 26,553 lost; **not** at 2,870 | Four local nodes | [A hold needs evidence at most nodes.](overrun-hold.md) The threshold was halved afterwards, without another run. The 8 and the 59 were not held. |
+| A local burst of 120,000 and of 240,000 loses none, three times | 0, 0, 0; and **3,610, 2,619, 4,752** | `05bf824d` | 240,000 is [at the limit](last-second-burst.md) of four nodes with two cores. Alternating with these runs on one EPYC machine, `c445cae2` lost 15,102, 16,587 and 4,622. On a Xeon it had lost 0, 0 and 59. |
+| Beyond that the round is held | Held at 11,674 and 26,553 lost; **not** at 2,870 | Four local nodes | [A hold needs evidence at most nodes.](overrun-hold.md) The threshold was halved afterwards. The local bursts above had the hold disabled, and the 8 were not held. |
 | A flood loses no valid bid of pooled clients | [None lost](pooled-flood.md) | `8e403d59` | Not repeated with the rewritten delivery. |
 | The delivery code has at most 1,907 lines | **2,691** | `05bf824d` | [Each remaining rule saves bids in some case.](delivery-machine.md#what-stands-in-the-way) |
