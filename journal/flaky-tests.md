@@ -24,6 +24,7 @@ A model read the Rust tests and CI steps that use processes, sockets or clocks, 
 | A replayed bid or fault within 0.1 to 5 s of the close | None seen | 4 to 15 s | None seen |
 | A test assumed that nodes 1 and 2 are among any three that approve, and one sent a command to nodes that were starting | Each once with starvation | Node 4 is down for the approval, and the other test waits for a quorum. | Not repeated with starvation |
 | The next test got a port as soon as it was free, and a child process could inherit the listening probe | None seen | A cursor moves through the range, and the probe does not listen. | None seen |
+| A test asked for a round's report before any node had taken a sample of it | 1 of 2 full CI runs | It waits for the report. | Not measured by itself |
 | Property tests drew new cases in each run | None seen | `PROPTEST_RNG_SEED` in `.cargo/config.toml` | Deterministic |
 
 With a lagging node, all 183 command tests passed. A barrier that would let every node catch up before each command was therefore not built.

@@ -91,6 +91,8 @@ fn lost_quorum_is_explained_after_the_round_has_ended_and_every_node_has_restart
     let close_ms = workspace.run_json(line, 0)["close_time"].as_u64().unwrap();
     workspace.write_file("prices.csv", "lane_id,price\nFULL,120\n");
     workspace.run_command("carrier submit prices.csv --directory A", 0);
+    // A node has the timings of a round only from its next sample.
+    workspace.wait_for_json("round report", |report| report["error"].is_null());
     workspace.assert_output("round report", 0, "Round 1 has not closed");
     workspace.assert_output("round report --plot plot.svg", 2, "--plot needs");
 
